@@ -1,0 +1,114 @@
+package dev.tidemark.core;
+
+import dev.tidemark.core.codec.ValueCodec;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable tuple of values, represented as {@link TypeKind} describes.
+ *
+ * <p>A row converts lazily between its values and its encoding and keeps both, so a row that only passes through a node
+ * is never decoded. Two rows are equal if their encodings are, which is stricter than SQL equality: {@code 1.0} and
+ * {@code 1.00} differ. Use {@link KeyCodec} to group or join. Any thread may use a row.
+ */
+public final class Row {
+    public static final Row EMPTY = of();
+
+    private static final VarHandle VALUES = findField("values", Object[].class);
+    private static final VarHandle ENCODED = findField("encoded", Bytes.class);
+
+    private @Nullable Object @Nullable [] values;
+    private @Nullable Bytes encoded;
+
+    private Row(@Nullable Object @Nullable [] values, @Nullable Bytes encoded) {
+        this.values = values;
+        this.encoded = encoded;
+    }
+
+    /** Takes ownership of {@code values}, which the caller must not modify afterwards. */
+    public static Row of(@Nullable Object... values) {
+        return new Row(values, null);
+    }
+
+    /** Takes ownership of {@code encoded}, the result of {@link #getEncoded}. */
+    public static Row wrapEncoded(byte[] encoded) {
+        return new Row(null, Bytes.wrap(encoded));
+    }
+
+    public @Nullable Object get(int index) {
+        return getValues()[index];
+    }
+
+    /** Returns the integer at {@code index}, which must not be NULL. */
+    public long getLong(int index) {
+        return (Long) Objects.requireNonNull(get(index));
+    }
+
+    public int getWidth() {
+        return getValues().length;
+    }
+
+    /** Returns the backing array, which the caller must not modify. */
+    public @Nullable Object[] getValues() {
+        @Nullable Object[] result = values;
+        VarHandle.acquireFence();
+        if (result == null) {
+            result = ValueCodec.decodeRow(Objects.requireNonNull(encoded).getArray());
+            VALUES.setRelease(this, result);
+        }
+        return result;
+    }
+
+    /** Returns the encoding, which the caller must not modify. */
+    public byte[] getEncoded() {
+        return getEncodedBytes().getArray();
+    }
+
+    public Row concat(Row other) {
+        @Nullable Object[] left = getValues();
+        @Nullable Object[] right = other.getValues();
+        @Nullable Object[] result = Arrays.copyOf(left, left.length + right.length);
+        System.arraycopy(right, 0, result, left.length, right.length);
+        return of(result);
+    }
+
+    /** Returns the columns from {@code fromIndex}, inclusive, to {@code toIndex}, exclusive. */
+    public Row slice(int fromIndex, int toIndex) {
+        return of(Arrays.copyOfRange(getValues(), fromIndex, toIndex));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other || (other instanceof Row row && getEncodedBytes().equals(row.getEncodedBytes()));
+    }
+
+    @Override
+    public int hashCode() {
+        return getEncodedBytes().hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.toString(getValues());
+    }
+
+    private Bytes getEncodedBytes() {
+        Bytes result = encoded;
+        if (result == null) {
+            result = Bytes.wrap(ValueCodec.encodeRow(Objects.requireNonNull(values)));
+            ENCODED.setRelease(this, result);
+        }
+        return result;
+    }
+
+    private static VarHandle findField(String name, Class<?> type) {
+        try {
+            return MethodHandles.lookup().findVarHandle(Row.class, name, type);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("field " + name + " is missing", e);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.core;
+
+import dev.tidemark.core.codec.KeyCodec;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** SQL ordering of values. It agrees with the byte order of {@link KeyCodec}. */
+public final class Values {
+    private Values() {}
+
+    /** Compares two values of the same type. NULL sorts last, and NaN after every other number. */
+    public static int compare(@Nullable Object left, @Nullable Object right) {
+        if (left == null || right == null) {
+            return Boolean.compare(left == null, right == null);
+        }
+        return switch (left) {
+            case Long value -> Long.compare(value, (Long) right);
+            case String value -> compareCodePoints(value, (String) right);
+            case Boolean value -> Boolean.compare(value, (Boolean) right);
+            case Double value -> Double.compare(value + 0.0, (Double) right + 0.0);
+            case BigDecimal value -> value.compareTo((BigDecimal) right);
+            case Bytes value -> value.compareTo((Bytes) right);
+            case Row value -> Arrays.compare(value.getValues(), ((Row) right).getValues(), Values::compare);
+            default -> KeyCodec.encode(left).compareTo(KeyCodec.encode(right));
+        };
+    }
+
+    private static int compareCodePoints(String left, String right) {
+        int commonLength = Math.min(left.length(), right.length());
+        for (int index = 0; index < commonLength; index++) {
+            if (left.charAt(index) != right.charAt(index)) {
+                return Integer.compare(left.codePointAt(index), right.codePointAt(index));
+            }
+        }
+        return Integer.compare(left.length(), right.length());
+    }
+}

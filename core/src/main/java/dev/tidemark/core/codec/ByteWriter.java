@@ -1,0 +1,93 @@
+package dev.tidemark.core.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growable byte buffer. Not thread-safe. */
+public final class ByteWriter {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private byte[] array;
+    private int length;
+
+    public ByteWriter(int initialCapacity) {
+        array = new byte[initialCapacity];
+    }
+
+    public void writeByte(int value) {
+        reserve(1);
+        array[length++] = (byte) value;
+    }
+
+    public void writeFixedInt(int value) {
+        reserve(Integer.BYTES);
+        INTS.set(array, length, value);
+        length += Integer.BYTES;
+    }
+
+    public void writeFixedLong(long value) {
+        reserve(Long.BYTES);
+        LONGS.set(array, length, value);
+        length += Long.BYTES;
+    }
+
+    /** Writes 7 bits per byte, least significant first. */
+    public void writeUnsigned(long value) {
+        reserve(MAX_VARINT_BYTES);
+        long remainder = value;
+        while ((remainder & ~0x7FL) != 0) {
+            array[length++] = (byte) (remainder | 0x80);
+            remainder >>>= 7;
+        }
+        array[length++] = (byte) remainder;
+    }
+
+    /** Writes the zigzag encoding, which keeps small negative values short. */
+    public void writeSigned(long value) {
+        writeUnsigned((value << 1) ^ (value >> 63));
+    }
+
+    public void writeRaw(byte[] source, int offset, int count) {
+        reserve(count);
+        System.arraycopy(source, offset, array, length, count);
+        length += count;
+    }
+
+    /** Writes {@code source} after its length. */
+    public void writeBytes(byte[] source) {
+        writeUnsigned(source.length);
+        writeRaw(source, 0, source.length);
+    }
+
+    public void writeString(String value) {
+        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    /** Returns the backing array, which is valid up to {@link #getLength} and until the next write. */
+    public byte[] getArray() {
+        return array;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(array, length);
+    }
+
+    public void reset() {
+        length = 0;
+    }
+
+    private void reserve(int count) {
+        if (count > array.length - length) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), array.length * 2));
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tidemark.core.codec;
+
+/** Converts values of one type to and from bytes. Implementations are stateless, so any thread may use them. */
+public interface Codec<T> {
+    void write(ByteWriter writer, T value);
+
+    T read(ByteReader reader);
+
+    default byte[] encode(T value) {
+        ByteWriter writer = new ByteWriter(256);
+        write(writer, value);
+        return writer.toByteArray();
+    }
+
+    default T decode(byte[] encoded) {
+        return read(new ByteReader(encoded));
+    }
+
+    /** Returns the codec that {@link Codecs} derives from the declaration of {@code type}. */
+    @SuppressWarnings("unchecked")
+    static <T> Codec<T> of(Class<T> type) {
+        return (Codec<T>) Codecs.getCodec(type);
+    }
+}

@@ -1,0 +1,138 @@
+package dev.tidemark.core.codec;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Interval;
+import dev.tidemark.core.Row;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes tuples so that byte order is SQL order, with NULL last, and equal bytes mean "not distinct".
+ *
+ * <p>A key is the concatenation of self-delimiting values, so the key of the leading columns is a prefix of the key of
+ * all of them. No value starts with 0xFF. Keys are not decoded: they discard the scale of a numeric, for example.
+ */
+public final class KeyCodec {
+    private static final int TERMINATOR = 0x00;
+    private static final int ESCAPE = 0x01;
+    private static final int PRESENT = 0x02;
+    private static final int NEGATIVE_DECIMAL = 0x03;
+    private static final int ZERO_DECIMAL = 0x04;
+    private static final int POSITIVE_DECIMAL = 0x05;
+    /** Integers take a tag of this value plus or minus their byte count. */
+    private static final int INTEGER_ORIGIN = 0x20;
+
+    private static final int NULL = 0xFE;
+    private static final byte ABOVE_ALL_VALUES = (byte) 0xFF;
+
+    private KeyCodec() {}
+
+    /** Returns the key of one value. */
+    public static Bytes encode(@Nullable Object value) {
+        ByteWriter writer = new ByteWriter(16);
+        writeValue(writer, value);
+        return Bytes.wrap(writer.toByteArray());
+    }
+
+    /** Returns the key of all columns of {@code row}. */
+    public static Bytes encodeRow(Row row) {
+        ByteWriter writer = new ByteWriter(24);
+        for (Object value : row.getValues()) {
+            writeValue(writer, value);
+        }
+        return Bytes.wrap(writer.toByteArray());
+    }
+
+    /** Returns the key of the given columns of {@code row}. */
+    public static Bytes encodeColumns(Row row, List<Integer> columns) {
+        ByteWriter writer = new ByteWriter(24);
+        writeColumns(writer, row, columns);
+        return Bytes.wrap(writer.toByteArray());
+    }
+
+    public static void writeColumns(ByteWriter writer, Row row, List<Integer> columns) {
+        for (int index = 0; index < columns.size(); index++) {
+            writeValue(writer, row.get(columns.get(index)));
+        }
+    }
+
+    /** Returns an exclusive upper bound of the keys whose leading columns encode to {@code prefix}. */
+    public static Bytes getPrefixEnd(Bytes prefix) {
+        return prefix.append(ABOVE_ALL_VALUES);
+    }
+
+    public static void writeValue(ByteWriter writer, @Nullable Object value) {
+        switch (value) {
+            case null -> writer.writeByte(NULL);
+            case Long number -> writeInteger(writer, number);
+            case String text -> writeEscaped(writer, text.getBytes(StandardCharsets.UTF_8));
+            case Boolean flag -> writeInteger(writer, flag ? 1 : 0);
+            case Double number -> {
+                long bits = Double.doubleToLongBits(number + 0.0);
+                writeInteger(writer, bits < 0 ? bits ^ Long.MAX_VALUE : bits);
+            }
+            case BigDecimal number -> writeDecimal(writer, number);
+            case Bytes bytes -> writeEscaped(writer, bytes.getArray());
+            case UUID uuid -> {
+                writer.writeByte(PRESENT);
+                writer.writeFixedLong(uuid.getMostSignificantBits());
+                writer.writeFixedLong(uuid.getLeastSignificantBits());
+            }
+            case Interval interval -> {
+                writeInteger(writer, interval.getSpanDays());
+                writeInteger(writer, interval.getSpanMicros());
+            }
+            case Row row -> {
+                writer.writeByte(PRESENT);
+                for (Object element : row.getValues()) {
+                    writeValue(writer, element);
+                }
+                writer.writeByte(TERMINATOR);
+            }
+            default -> throw new IllegalArgumentException(value.getClass() + " does not represent a SQL value");
+        }
+    }
+
+    private static void writeInteger(ByteWriter writer, long value) {
+        int byteCount = Long.BYTES - Long.numberOfLeadingZeros(value < 0 ? ~value : value) / Byte.SIZE;
+        writer.writeByte(value < 0 ? INTEGER_ORIGIN - 1 - byteCount : INTEGER_ORIGIN + byteCount);
+        for (int index = byteCount - 1; index >= 0; index--) {
+            writer.writeByte((int) (value >> (index * Byte.SIZE)));
+        }
+    }
+
+    private static void writeEscaped(ByteWriter writer, byte[] bytes) {
+        writer.writeByte(PRESENT);
+        for (byte next : bytes) {
+            if (next == TERMINATOR || next == ESCAPE) {
+                writer.writeByte(ESCAPE);
+            }
+            writer.writeByte(next);
+        }
+        writer.writeByte(TERMINATOR);
+    }
+
+    /** Writes the sign, the decimal exponent and the significant digits, all inverted for a negative number. */
+    private static void writeDecimal(ByteWriter writer, BigDecimal number) {
+        int sign = number.signum();
+        if (sign == 0) {
+            writer.writeByte(ZERO_DECIMAL);
+            return;
+        }
+        writer.writeByte(sign < 0 ? NEGATIVE_DECIMAL : POSITIVE_DECIMAL);
+        writeInteger(writer, sign * ((long) number.precision() - number.scale()));
+        int mask = sign < 0 ? 0xFF : 0;
+        String digits = number.unscaledValue().abs().toString();
+        int length = digits.length();
+        while (digits.charAt(length - 1) == '0') {
+            length--;
+        }
+        for (int index = 0; index < length; index++) {
+            writer.writeByte(digits.charAt(index) ^ mask);
+        }
+        writer.writeByte(TERMINATOR ^ mask);
+    }
+}

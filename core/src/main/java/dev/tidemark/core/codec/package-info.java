@@ -1,0 +1,5 @@
+/** Binary encodings of values, keys and records. They appear in the log and on disk, so changes must stay compatible. */
+@NullMarked
+package dev.tidemark.core.codec;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,31 @@
+package dev.tidemark.log;
+
+import java.util.List;
+import java.util.Set;
+
+/** Reads accepted, committed entries from any log replica, and fails over between replicas by itself. */
+public interface LogFeed {
+    /**
+     * Starts a cursor whose first entry has a {@code previousTimestamp} of {@code afterTimestamp}, which is 0 or the
+     * last timestamp of an entry. Every entry is delivered, with only the sections of {@code partitions}.
+     */
+    Cursor openCursor(long afterTimestamp, Set<Integer> partitions);
+
+    /** A position in the log, used by one thread at a time. It prefetches a bounded number of bytes. */
+    interface Cursor extends AutoCloseable {
+        /** Waits up to {@code timeoutMillis} for the next entries. */
+        Batch poll(long timeoutMillis) throws InterruptedException;
+
+        @Override
+        void close();
+    }
+
+    /** The result of one poll. */
+    sealed interface Batch {
+        /** The next entries without gaps; none after a timeout. */
+        record Entries(List<LogEntry> entries) implements Batch {}
+
+        /** The reachable replicas have discarded the next entry, so the caller needs a checkpoint. */
+        record Truncated() implements Batch {}
+    }
+}

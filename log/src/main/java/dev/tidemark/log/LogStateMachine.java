@@ -1,0 +1,18 @@
+package dev.tidemark.log;
+
+import dev.tidemark.core.Bytes;
+
+/** The state that every log replica derives from the entries. The log calls it from one thread at a time. */
+public interface LogStateMachine {
+    /** Applies the control bytes of the next accepted entry. */
+    void apply(long lastTimestamp, Bytes control);
+
+    Bytes saveSnapshot();
+
+    void restoreSnapshot(Bytes snapshot);
+
+    /** Reports that this replica leads {@code term} and has applied all earlier terms, up to {@code lastTimestamp}. */
+    void startLeading(long term, long lastTimestamp);
+
+    void stopLeading();
+}
