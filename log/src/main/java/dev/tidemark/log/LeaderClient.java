@@ -1,0 +1,225 @@
+package dev.tidemark.log;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import dev.tidemark.transport.TransportException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls endpoints on the log leader. Any thread may call any method, and none blocks.
+ *
+ * <p>While no leader is known or a call is slow, the client probes all replicas. A replica that leads a later term
+ * replaces the believed leader, and the calls pending on the old one fail at once. Failover therefore does not wait for
+ * a call's timeout, even if the old leader is paused. An idle client sends nothing and needs no closing.
+ */
+public final class LeaderClient {
+    private static final long TICK_MILLIS = 10;
+    private static final long SLOW_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long PROBE_TIMEOUT_MILLIS = 250;
+    private static final int MAX_UNSENT_CALL_COUNT = 100_000;
+    private static final Executor TICK_EXECUTOR = CompletableFuture.delayedExecutor(TICK_MILLIS, TimeUnit.MILLISECONDS);
+
+    private final Transport transport;
+    private final Supplier<List<NodeAddress>> replicas;
+    private final Object lock = new Object();
+    private final Set<Call<?, ?>> unsentCalls = new LinkedHashSet<>();
+    private final Set<Call<?, ?>> sentCalls = new LinkedHashSet<>();
+    private final Set<NodeAddress> probesInFlight = new HashSet<>();
+    private volatile @Nullable NodeAddress leader;
+    /** The destination of all {@link #sentCalls}. It outlasts {@link #leader}, which a single failure resets. */
+    private @Nullable NodeAddress lastLeader;
+
+    private long leaderTerm;
+    private boolean tickScheduled;
+
+    /** {@code replicas} returns the addresses at which discovery starts; one reachable replica is enough. */
+    public LeaderClient(Transport transport, Supplier<List<NodeAddress>> replicas) {
+        this.transport = transport;
+        this.replicas = replicas;
+    }
+
+    /**
+     * Makes one attempt on the believed leader, first waiting for one to be discovered if necessary.
+     *
+     * <p>The future fails with the handler's {@link SqlException} or with a {@link TransportException}. A handler that
+     * is not on the leader must fail with {@link SqlState#CANNOT_CONNECT_NOW}, which is reported as not delivered. The
+     * caller may retry at once: after a failure, discovery paces the attempts.
+     */
+    public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        Call<Q, R> call = new Call<>(endpoint, request, timeoutMillis);
+        NodeAddress target;
+        boolean isFirstUse;
+        synchronized (lock) {
+            target = leader;
+            if (target == null && unsentCalls.size() >= MAX_UNSENT_CALL_COUNT) {
+                return CompletableFuture.failedFuture(
+                        new TransportException(MAX_UNSENT_CALL_COUNT + " calls are waiting for a log leader", false));
+            }
+            (target == null ? unsentCalls : sentCalls).add(call);
+            isFirstUse = lastLeader == null && !tickScheduled;
+            scheduleTick();
+        }
+        if (target != null) {
+            call.send(target);
+        } else if (isFirstUse) {
+            probeReplicas();
+        }
+        return call.result;
+    }
+
+    /** Returns the believed leader, or null. */
+    public @Nullable NodeAddress findLeader() {
+        return leader;
+    }
+
+    private void scheduleTick() {
+        if (!tickScheduled) {
+            tickScheduled = true;
+            TICK_EXECUTOR.execute(this::runTick);
+        }
+    }
+
+    private void runTick() {
+        long nowNanos = System.nanoTime();
+        List<Call<?, ?>> expiredCalls;
+        boolean needsProbe;
+        synchronized (lock) {
+            tickScheduled = false;
+            expiredCalls = unsentCalls.stream()
+                    .filter(call -> call.getRemainingMillis(nowNanos) <= 0)
+                    .toList();
+            expiredCalls.forEach(unsentCalls::remove);
+            needsProbe = !unsentCalls.isEmpty()
+                    || (!sentCalls.isEmpty() && nowNanos - sentCalls.iterator().next().startNanos > SLOW_CALL_NANOS);
+            if (!unsentCalls.isEmpty() || !sentCalls.isEmpty()) {
+                scheduleTick();
+            }
+        }
+        expiredCalls.forEach(call -> call.fail("no log leader is reachable", false));
+        if (needsProbe) {
+            probeReplicas();
+        }
+    }
+
+    private void probeReplicas() {
+        List<NodeAddress> targets = replicas.get();
+        targets.forEach(target -> probeReplica(target, targets));
+    }
+
+    private void probeReplica(NodeAddress target, List<NodeAddress> knownReplicas) {
+        synchronized (lock) {
+            if (!probesInFlight.add(target)) {
+                return;
+            }
+        }
+        transport
+                .call(target, LeaderClaim.ENDPOINT, Empty.INSTANCE, PROBE_TIMEOUT_MILLIS)
+                .whenComplete((claim, failure) -> {
+                    synchronized (lock) {
+                        probesInFlight.remove(target);
+                    }
+                    if (failure != null) {
+                        return;
+                    }
+                    NodeAddress redirect = claim.leader();
+                    if (claim.leadingTerm() > 0) {
+                        acceptClaim(target, claim.leadingTerm());
+                    } else if (redirect != null
+                            && knownReplicas.contains(target)
+                            && !knownReplicas.contains(redirect)) {
+                        probeReplica(redirect, knownReplicas);
+                    }
+                });
+    }
+
+    private void acceptClaim(NodeAddress claimant, long term) {
+        List<Call<?, ?>> abandonedCalls = new ArrayList<>();
+        List<Call<?, ?>> releasedCalls;
+        synchronized (lock) {
+            if (leader != null && term <= leaderTerm) {
+                return;
+            }
+            if (!claimant.equals(lastLeader)) {
+                abandonedCalls.addAll(sentCalls);
+                sentCalls.clear();
+            }
+            leader = claimant;
+            lastLeader = claimant;
+            leaderTerm = term;
+            releasedCalls = List.copyOf(unsentCalls);
+            sentCalls.addAll(releasedCalls);
+            unsentCalls.clear();
+        }
+        releasedCalls.forEach(call -> call.send(claimant));
+        abandonedCalls.forEach(call -> call.fail("the log leader changed to " + claimant + " in term " + term, true));
+    }
+
+    private final class Call<Q, R> {
+        private final Endpoint<Q, R> endpoint;
+        private final Q request;
+        private final long timeoutMillis;
+        private final long startNanos = System.nanoTime();
+        private final CompletableFuture<R> result = new CompletableFuture<>();
+
+        Call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+            this.endpoint = endpoint;
+            this.request = request;
+            this.timeoutMillis = timeoutMillis;
+        }
+
+        long getRemainingMillis(long nowNanos) {
+            return timeoutMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos);
+        }
+
+        void send(NodeAddress target) {
+            transport
+                    .call(target, endpoint, request, Math.max(1, getRemainingMillis(System.nanoTime())))
+                    .whenComplete((response, failure) -> {
+                        if (failure == null) {
+                            unregister(false);
+                            result.complete(response);
+                        } else {
+                            handleFailure(
+                                    target, failure instanceof CompletionException ? failure.getCause() : failure);
+                        }
+                    });
+        }
+
+        void fail(String reason, boolean possiblyDelivered) {
+            result.completeExceptionally(new TransportException(endpoint.name() + ": " + reason, possiblyDelivered));
+        }
+
+        private void handleFailure(NodeAddress target, @Nullable Throwable failure) {
+            boolean isNotLeader =
+                    failure instanceof SqlException refusal && refusal.getState() == SqlState.CANNOT_CONNECT_NOW;
+            unregister(isNotLeader || failure instanceof TransportException);
+            if (isNotLeader) {
+                fail(target + " is not the log leader", false);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        }
+
+        private void unregister(boolean resetsLeader) {
+            synchronized (lock) {
+                if (sentCalls.remove(this) && resetsLeader) {
+                    leader = null;
+                }
+            }
+        }
+    }
+}
