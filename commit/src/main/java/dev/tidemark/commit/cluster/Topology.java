@@ -1,0 +1,36 @@
+package dev.tidemark.commit.cluster;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.transport.NodeAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The nodes of the cluster and the placement of partitions.
+ *
+ * @param version increases by 1 with every change; 0 before the cluster is initialized
+ * @param replicas for each partition, the ids of the workers that host it or are copying it. The number of partitions never changes.
+ */
+public record Topology(long version, Map<Integer, Node> nodes, List<List<Integer>> replicas) {
+    public static final Topology UNINITIALIZED = new Topology(0, Map.of(), List.of());
+
+    /** One process. */
+    public record Node(int id, NodeAddress address, Set<Role> roles) {}
+
+    /** A job that a node can have. */
+    public enum Role {
+        GATEWAY,
+        LOG,
+        WORKER
+    }
+
+    public int getPartitionCount() {
+        return replicas.size();
+    }
+
+    /** Returns the partition of the row with {@code primaryKey}, in any table. */
+    public static int getPartition(Bytes primaryKey, int partitionCount) {
+        return (int) ((Integer.toUnsignedLong(primaryKey.hashCode()) * partitionCount) >>> Integer.SIZE);
+    }
+}

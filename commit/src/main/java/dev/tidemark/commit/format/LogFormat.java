@@ -1,0 +1,71 @@
+package dev.tidemark.commit.format;
+
+import com.google.common.base.Verify;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.codec.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/** Encodes the sections and control bytes of log entries. Each starts with the format version, unless it is empty. */
+public final class LogFormat {
+    private static final int VERSION = 1;
+    private static final Codec<PartitionRecord> PARTITION_CODEC = Codec.of(PartitionRecord.class);
+    private static final Codec<ControlRecord> CONTROL_CODEC = Codec.of(ControlRecord.class);
+
+    private LogFormat() {}
+
+    public static void writePartitionRecord(ByteWriter section, PartitionRecord record) {
+        writeRecord(section, PARTITION_CODEC, record);
+    }
+
+    public static void writeControlRecord(ByteWriter control, ControlRecord record) {
+        writeRecord(control, CONTROL_CODEC, record);
+    }
+
+    public static List<PartitionRecord> decodeSection(Bytes section) {
+        return decodeRecords(section, PARTITION_CODEC);
+    }
+
+    public static List<ControlRecord> decodeControl(Bytes control) {
+        return decodeRecords(control, CONTROL_CODEC);
+    }
+
+    /** Appends one update to the contents of a chunk. */
+    public static void writeUpdate(ByteWriter chunk, Row row, long diff) {
+        chunk.writeSigned(diff);
+        chunk.writeBytes(row.getEncoded());
+    }
+
+    public static void readUpdates(Bytes chunk, ObjLongConsumer<Row> consumer) {
+        ByteReader reader = new ByteReader(chunk.getArray());
+        while (reader.hasRemaining()) {
+            long diff = reader.readSigned();
+            consumer.accept(Row.wrapEncoded(reader.readBytes()), diff);
+        }
+    }
+
+    private static <T> void writeRecord(ByteWriter writer, Codec<T> codec, T record) {
+        if (writer.getLength() == 0) {
+            writer.writeByte(VERSION);
+        }
+        codec.write(writer, record);
+    }
+
+    private static <T> List<T> decodeRecords(Bytes encoded, Codec<T> codec) {
+        if (encoded.getLength() == 0) {
+            return List.of();
+        }
+        ByteReader reader = new ByteReader(encoded.getArray());
+        int version = reader.readByte();
+        Verify.verify(version == VERSION, "log format version %s is not supported; expected %s", version, VERSION);
+        List<T> records = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            records.add(codec.read(reader));
+        }
+        return records;
+    }
+}

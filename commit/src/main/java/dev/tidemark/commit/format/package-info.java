@@ -1,0 +1,9 @@
+/**
+ * The contents of log entries. A replica applies the records of its partition's section first and the control records
+ * afterwards, each in order. An entry ends with the transaction that changes the catalog or commits a stage, so those
+ * control records take effect at the entry's last timestamp, together with any row changes that have that timestamp.
+ */
+@NullMarked
+package dev.tidemark.commit.format;
+
+import org.jspecify.annotations.NullMarked;

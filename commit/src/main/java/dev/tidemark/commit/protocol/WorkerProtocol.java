@@ -1,0 +1,64 @@
+package dev.tidemark.commit.protocol;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that a worker serves. They are stateless, so any replica of a partition can take over at any time. */
+public final class WorkerProtocol {
+    public static final Endpoint<ReadRequest, ReadResponse> READ =
+            Endpoint.of("worker.read", Lane.INTERACTIVE, ReadRequest.class, ReadResponse.class);
+
+    /** Answers with {@link Rows} that hold at most one row: a staged insertion whose key would not be unique. */
+    public static final Endpoint<ValidateStage, ReadResponse> VALIDATE_STAGE =
+            Endpoint.of("worker.validate-stage", Lane.BULK, ValidateStage.class, ReadResponse.class);
+
+    private WorkerProtocol() {}
+
+    /**
+     * Reads one page. The worker waits until the partitions have applied {@code timestamp}, and bounds the bytes and the
+     * time of each page. Of a condition on the whole primary key it reads the keys that belong to {@code partitions}.
+     *
+     * @param afterTimestamp null to read the rows at {@code timestamp}; otherwise the changes since this timestamp
+     * @param withTimestamps whether changes are returned per transaction, with their timestamps
+     */
+    public record ReadRequest(
+            ReadSpec spec,
+            List<PartitionCursor> partitions,
+            @Nullable Long afterTimestamp,
+            long timestamp,
+            boolean withTimestamps) {}
+
+    /** A position in the result of one partition. {@code token} is empty at the start, and valid on every replica. */
+    public record PartitionCursor(int partition, Bytes token) {}
+
+    /**
+     * Checks that committing the stage right after {@code timestamp} would leave at most one row per key.
+     *
+     * @param afterTimestamp the timestamp of the last successful validation, or 0. Only keys that were staged or changed since then need a check.
+     */
+    public record ValidateStage(long stageId, int partition, long afterTimestamp, long timestamp) {}
+
+    /** The answer of a worker. */
+    public sealed interface ReadResponse {}
+
+    /**
+     * One page.
+     *
+     * @param timestamps the timestamp of each update if requested, else empty
+     * @param unfinished the partitions that have further pages
+     */
+    public record Rows(
+            List<Update> updates, List<Long> timestamps, List<PartitionCursor> unfinished, long scannedRowCount)
+            implements ReadResponse {}
+
+    /** This worker cannot answer now, but another replica may. */
+    public record Unavailable(String reason) implements ReadResponse {}
+
+    /** This worker no longer has the requested timestamps, but another replica may. */
+    public record HistoryDiscarded(long since) implements ReadResponse {}
+}

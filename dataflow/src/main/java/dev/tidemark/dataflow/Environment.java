@@ -1,0 +1,26 @@
+package dev.tidemark.dataflow;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.List;
+
+/** Everything outside the plan that one dataflow uses. */
+public interface Environment {
+    DataSource getSource();
+
+    StatementContext getContext();
+
+    Cancellation getCancellation();
+
+    /** Returns the rows of {@link dev.tidemark.sql.plan.Plan.Input}. It is called at most once. */
+    UpdateCursor openInput();
+
+    /** Returns the rows of a {@link dev.tidemark.sql.plan.Plan.SystemScan}. */
+    List<Row> readSystemRelation(String name, Row arguments);
+
+    /** Returns a value that the sequence {@code sequenceId} has never returned before. */
+    long allocateSequenceValue(int sequenceId);
+}

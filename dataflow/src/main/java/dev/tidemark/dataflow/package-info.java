@@ -1,0 +1,8 @@
+/**
+ * Incremental operators. One {@link dev.tidemark.dataflow.Dataflow} serves a SELECT, a change set, a subscription or a
+ * view: it computes its result at one timestamp and then moves to later ones by consuming only new updates.
+ */
+@NullMarked
+package dev.tidemark.dataflow;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,16 @@
+package dev.tidemark.dataflow.source;
+
+/**
+ * The stored tables at any retained timestamp. Opening a cursor starts the read without blocking, so a caller overlaps
+ * reads by opening several cursors before it consumes one.
+ */
+public interface DataSource {
+    /** Returns the selected rows at {@code timestamp}, each once and with a diff of 1. */
+    UpdateCursor read(ReadSpec spec, long timestamp);
+
+    /**
+     * Returns updates whose sum is the selected rows at {@code timestamp} minus those at {@code afterTimestamp}. They are
+     * in no order and need not be consolidated. The cost follows the number of changes, not the size of the table.
+     */
+    UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp);
+}

@@ -1,0 +1,54 @@
+package dev.tidemark.dataflow.source;
+
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.SortKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the rows of one table that satisfy {@code condition} and {@code filter}, and optionally reduces them at the
+ * replicas.
+ *
+ * @param filter needs no statement context. A row for which it throws is selected, so that the reader's own evaluation
+ *     of the filter turns the error into part of its result.
+ */
+public record ReadSpec(
+        int tableId,
+        KeyCondition condition,
+        @Nullable Expression filter,
+        @Nullable Reduction reduction) {
+    public static ReadSpec of(int tableId, KeyCondition condition) {
+        return new ReadSpec(tableId, condition, null, null);
+    }
+
+    public ReadSpec withCondition(KeyCondition newCondition) {
+        return new ReadSpec(tableId, newCondition, filter, reduction);
+    }
+
+    /** Work that replicas do on the selected rows before they send them. */
+    public sealed interface Reduction {}
+
+    /**
+     * Returns additive rows, each with a diff of 1 and possibly several per key.
+     *
+     * @param stored a maintained copy of {@code accumulation} that replicas may answer from
+     */
+    public record Accumulate(
+            Accumulation accumulation, @Nullable StoredAccumulation stored) implements Reduction {}
+
+    /**
+     * States that the rows of the table's local accumulation {@code accumulationId} that satisfy {@code condition} and
+     * {@code filter}, both over its key columns, are the result of the read.
+     */
+    public record StoredAccumulation(
+            int accumulationId,
+            KeyCondition condition,
+            @Nullable Expression filter) {}
+
+    /**
+     * Returns at least the first {@code limit} selected rows in {@code order}, with ties broken by primary key. The result
+     * cannot be caught up, so a dataflow that will advance may use it only as a hint for choosing other reads.
+     */
+    public record TopRows(List<SortKey> order, long limit) implements Reduction {}
+}

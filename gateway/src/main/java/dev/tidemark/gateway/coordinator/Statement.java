@@ -1,0 +1,18 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of a query or write.
+ *
+ * @param planner returns the plan for a catalog, normally from the plan cache. It is called again if the catalog changes.
+ * @param input the rows of COPY; it may block, and throws {@link SqlException} for bad input
+ */
+public record Statement(
+        Function<Catalog, ExecutablePlan> planner,
+        StatementContext context,
+        @Nullable UpdateCursor input) {}

@@ -1,0 +1,39 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.List;
+
+/**
+ * Buffered writes and a snapshot, used by one thread at a time. Nothing is visible to others before {@link #commit};
+ * closing without it rolls back.
+ */
+public interface Transaction extends AutoCloseable {
+    /**
+     * Runs a query at the transaction's snapshot, which the first call takes, and sees the buffered writes. If the
+     * transaction also writes, the commit fails with 40001 unless what the query read is unchanged.
+     *
+     * @return the rows in order; a diff above 1 repeats its row. The cursor may outlive a commit, until {@link #close}.
+     */
+    UpdateCursor query(Statement statement, Cancellation cancellation);
+
+    /** Evaluates and buffers a blind write whose result is needed before the commit. Throws its error, if any. */
+    StatementResult buffer(Statement statement, Cancellation cancellation);
+
+    /**
+     * Commits the buffered writes followed by {@code steps}, in one replication round. Each statement sees the earlier
+     * ones, and evaluation stops at the first that fails. A query among the steps is evaluated at the commit timestamp.
+     *
+     * @param lastId names the transaction that ends with the last statement, which is always a commit point
+     * @return the report, whose statement indexes start at the first buffered write
+     * @throws SqlException 40003 if the outcome is unknown; any other state means that nothing was written
+     */
+    CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation);
+
+    /** Returns the timestamp of the snapshot, or 0 before it is taken. */
+    long getReadTimestamp();
+
+    @Override
+    void close();
+}

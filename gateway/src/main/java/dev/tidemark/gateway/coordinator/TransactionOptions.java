@@ -1,0 +1,20 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.core.Row;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one transaction.
+ *
+ * @param asOfTimestamp the snapshot to read at, or null for the latest
+ * @param replicaIndex the only replica of each partition to read from, or null for any
+ * @param singleQuery whether the transaction is known to be one query, so that its reads need not be recorded
+ * @param systemRelations computes the rows of a system relation from its name and arguments
+ */
+public record TransactionOptions(
+        @Nullable Long asOfTimestamp,
+        @Nullable Integer replicaIndex,
+        boolean singleQuery,
+        BiFunction<String, Row, List<Row>> systemRelations) {}

@@ -1,0 +1,40 @@
+package dev.tidemark.sql.catalog;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import java.util.Map;
+
+/**
+ * All definitions at one point of the log.
+ *
+ * @param version increases by 1 with every change
+ * @param nextId the id of the next object
+ * @param settings cluster-wide defaults of session settings
+ */
+public record Catalog(
+        long version,
+        int nextId,
+        Map<Integer, TableDefinition> tables,
+        Map<Integer, ViewDefinition> views,
+        Map<String, UserDefinition> users,
+        Map<String, String> settings) {
+    public static final Catalog INITIAL = new Catalog(
+            0,
+            SystemTables.FIRST_USER_ID,
+            Map.of(
+                    SystemTables.OUTCOMES.id(),
+                    SystemTables.OUTCOMES,
+                    SystemTables.VIEW_PROGRESS.id(),
+                    SystemTables.VIEW_PROGRESS),
+            Map.of(),
+            Map.of(),
+            Map.of());
+
+    public TableDefinition getTable(int tableId) {
+        TableDefinition table = tables.get(tableId);
+        if (table == null) {
+            throw new SqlException(SqlState.UNDEFINED_TABLE, "relation with id " + tableId + " does not exist");
+        }
+        return table;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.tidemark.sql.catalog;
+
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Expression;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column.
+ *
+ * @param missingValue the value of this column in rows that were stored before it was added
+ * @param sequenceId the sequence of an identity column
+ * @param hidden whether {@code *} omits the column, as it does the row id of a table without a primary key
+ */
+public record ColumnDefinition(
+        String name,
+        SqlType type,
+        boolean notNull,
+        @Nullable Expression defaultValue,
+        @Nullable Object missingValue,
+        @Nullable Integer sequenceId,
+        boolean hidden) {
+    public static ColumnDefinition of(String name, SqlType type) {
+        return new ColumnDefinition(name, type, false, null, null, null, false);
+    }
+}

@@ -1,0 +1,15 @@
+package dev.tidemark.sql.catalog;
+
+/** What the rows of a stored table mean. */
+public enum TableKind {
+    /** A user's table. */
+    BASE,
+    /** The key columns of a unique constraint, for each row in which none is NULL. Its primary key enforces the constraint. */
+    UNIQUE_KEYS,
+    /** Additive rows of a materialized view. A written row is added to the stored row that has the same primary key. */
+    ACCUMULATION,
+    /** Transaction outcomes, which are only inserted, and which each replica expires by itself. */
+    OUTCOMES,
+    /** Another table that the system writes. */
+    SYSTEM
+}

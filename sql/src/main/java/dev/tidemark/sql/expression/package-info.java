@@ -1,0 +1,5 @@
+/** Typed scalar expressions and their evaluation. Evaluation is repeatable: it depends on the row and the statement context alone. */
+@NullMarked
+package dev.tidemark.sql.expression;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,15 @@
+package dev.tidemark.sql.plan;
+
+import dev.tidemark.sql.expression.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partial aggregation that is linear in its input, so that partitions and time ranges can be summed in any order.
+ *
+ * <p>It maps the input rows that pass {@code filter} to <em>additive rows</em>: the values of {@code keys}, the signed
+ * count of input rows, and the signed exact sum of each of {@code sums}, where NULL adds nothing. Additive rows with equal
+ * keys add column by column, and a row whose count and sums are all zero is absent. Its expressions need no statement
+ * context.
+ */
+public record Accumulation(@Nullable Expression filter, List<Expression> keys, List<Expression> sums) {}

@@ -1,0 +1,119 @@
+package dev.tidemark.sql.plan;
+
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Expression;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A relational operator tree over multisets of rows. Rows have no order, except that operators keep the order of constant inputs. */
+public sealed interface Plan {
+    /** Returns the types of the output columns. */
+    List<SqlType> types();
+
+    record Values(List<List<Expression>> rows, List<SqlType> types) implements Plan {}
+
+    /** The rows that the caller streams in once, such as those of COPY. */
+    record Input(List<SqlType> types) implements Plan {}
+
+    /** All columns of the rows of a stored table that satisfy {@code filter}. */
+    record Scan(int tableId, AccessPath access, @Nullable Expression filter, List<SqlType> types) implements Plan {}
+
+    /** A relation that the gateway computes, such as a catalog table. {@code arguments} read no columns. */
+    record SystemScan(String name, List<Expression> arguments, List<SqlType> types) implements Plan {}
+
+    record Filter(Plan input, Expression predicate) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return input.types();
+        }
+    }
+
+    record Project(Plan input, List<Expression> expressions) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return expressions.stream().map(Expression::type).toList();
+        }
+    }
+
+    /** Appends to each input row every row of a set-returning function, and its 1-based position if {@code withOrdinality}. */
+    record FlatMap(Plan input, String function, List<Expression> arguments, boolean withOrdinality, List<SqlType> types)
+            implements Plan {}
+
+    /**
+     * Joins on equal keys and on {@code residual}, which reads the left columns followed by the right ones. The left input
+     * is evaluated first, and its keys narrow the right input, so the planner puts the more selective input on the left.
+     */
+    record Join(
+            JoinKind kind,
+            Plan left,
+            Plan right,
+            List<JoinKey> keys,
+            @Nullable Expression residual) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return switch (kind) {
+                case SEMI, ANTI -> left.types();
+                case INNER, LEFT, FULL ->
+                    Stream.concat(left.types().stream(), right.types().stream()).toList();
+            };
+        }
+    }
+
+    /** Outputs the group keys followed by the aggregates. Without keys it outputs exactly one row. DISTINCT has no aggregates. */
+    record Aggregate(Plan input, List<Expression> keys, List<AggregateCall> aggregates) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return Stream.concat(
+                            keys.stream().map(Expression::type),
+                            aggregates.stream().map(AggregateCall::type))
+                    .toList();
+        }
+    }
+
+    /** Keeps {@code limit} rows after {@code offset} in each group. The remaining columns break ties, so the result is repeatable. */
+    record TopK(
+            Plan input,
+            List<Integer> groupColumns,
+            List<SortKey> order,
+            @Nullable Expression limit,
+            @Nullable Expression offset)
+            implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return input.types();
+        }
+    }
+
+    /** UNION ALL. */
+    record Union(List<Plan> inputs) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return inputs.getFirst().types();
+        }
+    }
+
+    /**
+     * Appends a bigint that is unique for each occurrence of a row and is retracted with it. It is the next value of the
+     * sequence {@code sequenceId}, or else of a counter that starts at 1. Row ids, identities and random values use it.
+     */
+    record Ordinal(Plan input, @Nullable Integer sequenceId) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return Stream.concat(input.types().stream(), Stream.of(SqlType.INT8))
+                    .toList();
+        }
+    }
+
+    /** A column of the left input and one of the right input that must be equal. */
+    record JoinKey(int leftColumn, int rightColumn, boolean nullsMatch) {}
+
+    /** Which rows a join outputs. */
+    enum JoinKind {
+        INNER,
+        LEFT,
+        FULL,
+        SEMI,
+        ANTI
+    }
+}

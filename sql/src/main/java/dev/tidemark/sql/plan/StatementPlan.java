@@ -1,0 +1,24 @@
+package dev.tidemark.sql.plan;
+
+import java.util.List;
+
+/** The plan of a statement that reads or writes rows. */
+public sealed interface StatementPlan {
+    Plan source();
+
+    /** Returns the rows of {@code source} in {@code order}, cut to the first {@code outputWidth} columns. */
+    record Query(Plan source, List<SortKey> order, int outputWidth) implements StatementPlan {}
+
+    /**
+     * Changes the table {@code tableId}. Each row of {@code source} counts once toward the row count and has three nullable
+     * record columns: the complete old row, the complete new row and the RETURNING row. An old row appears at most once.
+     *
+     * <p>The plan applies defaults and raises NOT NULL and CHECK violations. The commit path enforces primary keys and
+     * unique constraints.
+     */
+    record Write(Plan source, int tableId) implements StatementPlan {
+        public static final int OLD_ROW = 0;
+        public static final int NEW_ROW = 1;
+        public static final int RETURNING_ROW = 2;
+    }
+}
