@@ -1,0 +1,184 @@
+package dev.tidemark.workload.client;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+
+/** One connection, replaced by a connection to the next host when it breaks. Confined to one thread at a time. */
+public final class Session implements AutoCloseable {
+    private static final int FETCH_SIZE = 50_000;
+    private static final int CONNECT_TIMEOUT_SECONDS = 3;
+
+    private final ClusterUrl url;
+    private final Duration socketTimeout;
+    private final List<String> setupStatements;
+    private final ClientCounters counters;
+    private final List<String> notices = new ArrayList<>();
+    private int hostIndex;
+    private @Nullable Connection connection;
+
+    /** Receives the rows of a streamed query. */
+    public interface RowConsumer {
+        void acceptRow(ResultSet row) throws SQLException;
+    }
+
+    Session(
+            ClusterUrl url,
+            int hostIndex,
+            Duration socketTimeout,
+            List<String> setupStatements,
+            ClientCounters counters) {
+        this.url = url;
+        this.hostIndex = hostIndex;
+        this.socketTimeout = socketTimeout;
+        this.setupStatements = setupStatements;
+        this.counters = counters;
+    }
+
+    /** Returns the open connection, or tries each host once. A failure means that no statement was sent. */
+    public Connection connectToAnyHost() throws SQLException {
+        if (connection != null && connection.isClosed()) {
+            failOver();
+        }
+        for (int attempt = 1; connection == null; attempt++) {
+            try {
+                connection = openConnection();
+            } catch (SQLException e) {
+                hostIndex++;
+                if (attempt >= url.jdbcUrls().size()) {
+                    throw e;
+                }
+            }
+        }
+        return connection;
+    }
+
+    private Connection openConnection() throws SQLException {
+        Properties properties = new Properties();
+        properties.putAll(url.credentials());
+        properties.setProperty("ApplicationName", "tidemark-workload");
+        properties.setProperty("prepareThreshold", "2");
+        properties.setProperty("connectTimeout", String.valueOf(CONNECT_TIMEOUT_SECONDS));
+        properties.setProperty("socketTimeout", String.valueOf(Math.min(socketTimeout.toSeconds(), 10)));
+        Connection opened = DriverManager.getConnection(
+                url.jdbcUrls().get(hostIndex % url.jdbcUrls().size()), properties);
+        try (Statement statement = opened.createStatement()) {
+            for (String setupStatement : setupStatements) {
+                statement.execute(setupStatement);
+            }
+            opened.setNetworkTimeout(Runnable::run, Math.toIntExact(socketTimeout.toMillis()));
+            return opened;
+        } catch (SQLException e) {
+            opened.close();
+            throw e;
+        }
+    }
+
+    /** Sends all statements of {@code sql} with one Sync, and returns one result per statement. */
+    public List<StatementResult> execute(Sql sql) throws SQLException {
+        notices.clear();
+        try (PreparedStatement statement = connectToAnyHost().prepareStatement(sql.text())) {
+            bindParameters(statement, sql);
+            try {
+                return readResults(statement, statement.execute());
+            } finally {
+                for (SQLWarning notice = statement.getWarnings(); notice != null; notice = notice.getNextWarning()) {
+                    notices.add(String.valueOf(notice.getMessage()));
+                }
+            }
+        }
+    }
+
+    /** Binds the parameters of {@code sql} to a statement of any JDBC driver. */
+    public static void bindParameters(PreparedStatement statement, Sql sql) throws SQLException {
+        for (int index = 0; index < sql.parameters().size(); index++) {
+            statement.setObject(index + 1, sql.parameters().get(index));
+        }
+    }
+
+    private static List<StatementResult> readResults(Statement statement, boolean firstHasRows) throws SQLException {
+        List<StatementResult> results = new ArrayList<>();
+        for (boolean hasRows = firstHasRows;
+                hasRows || statement.getLargeUpdateCount() >= 0;
+                hasRows = statement.getMoreResults()) {
+            results.add(
+                    hasRows
+                            ? StatementResult.readRows(statement.getResultSet())
+                            : StatementResult.ofRowCount(statement.getLargeUpdateCount()));
+        }
+        return results;
+    }
+
+    /** Runs a query through a portal, so that its result need not fit in memory, and returns the row count. */
+    public long streamRows(Sql query, RowConsumer consumer) throws SQLException {
+        Connection current = connectToAnyHost();
+        current.setAutoCommit(false);
+        try (PreparedStatement statement = current.prepareStatement(query.text())) {
+            bindParameters(statement, query);
+            statement.setFetchSize(FETCH_SIZE);
+            ResultSet resultSet = statement.executeQuery();
+            long rowCount = 0;
+            for (; resultSet.next(); rowCount++) {
+                consumer.acceptRow(resultSet);
+            }
+            return rowCount;
+        } finally {
+            if (!current.isClosed()) {
+                current.rollback();
+                current.setAutoCommit(true);
+            }
+        }
+    }
+
+    /** Runs {@code COPY table FROM STDIN} with text-format {@code data}, and returns the row count. */
+    public long copyIn(String table, byte[] data) throws SQLException {
+        try {
+            return connectToAnyHost()
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY " + table + " FROM STDIN", new ByteArrayInputStream(data));
+        } catch (IOException e) {
+            throw new SQLException("COPY into " + table + " was interrupted", "08006", e);
+        }
+    }
+
+    /** Returns the notices and warnings of the last {@link #execute} call, whether or not it failed. */
+    public List<String> getNotices() {
+        return List.copyOf(notices);
+    }
+
+    /** Returns the latest value of a ParameterStatus on the current connection, or null if it has none. */
+    public @Nullable String getParameterStatus(String name) {
+        return connection instanceof PGConnection pgConnection ? pgConnection.getParameterStatus(name) : null;
+    }
+
+    /** Discards the connection; the next statement connects to the next host. */
+    public void failOver() {
+        if (connection != null) {
+            counters.reconnects.increment();
+            hostIndex++;
+        }
+        close();
+    }
+
+    @Override
+    public void close() {
+        try (Connection _ = connection) {
+            connection = null;
+        } catch (SQLException _) {
+            // The socket is released even if the Terminate message cannot be sent.
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tidemark.workload.freight;
+
+import dev.tidemark.workload.client.RetryingClient;
+import dev.tidemark.workload.client.Sql;
+import dev.tidemark.workload.client.StatementResult;
+import dev.tidemark.workload.load.CountView;
+import dev.tidemark.workload.load.Violations;
+import java.sql.SQLException;
+
+/** The state that all sessions of a run share. */
+record FreightState(Dataset dataset, VersionLedger versions, TableLedger tables, Violations violations) {
+    private static final Sql CHANGED_VERSIONS = Sql.of("SELECT id, version FROM shipments WHERE version <> 0");
+
+    /** Initializes the ledgers from the tables, so that a run can follow earlier runs without a new load. */
+    static FreightState readInitialState(RetryingClient client, Dataset dataset, Violations violations)
+            throws SQLException {
+        VersionLedger versions = new VersionLedger(dataset.shipmentCount(), violations);
+        client.streamRows(CHANGED_VERSIONS, row -> versions.setInitialVersion(row.getInt(1), row.getInt(2)));
+        return new FreightState(
+                dataset,
+                versions,
+                new TableLedger(dataset, TableLedger.Totals.readTotals(client, dataset)),
+                violations);
+    }
+
+    /** Commits a statement that must increment the version of exactly {@code shipmentIds}. */
+    StatementResult incrementVersions(RetryingClient client, Sql statement, int... shipmentIds) throws SQLException {
+        versions.beginWrite(shipmentIds);
+        boolean applied = false;
+        try {
+            StatementResult result = client.write(statement);
+            applied = true;
+            violations.checkEquals("row_count", statement, shipmentIds.length, result.rowCount());
+            return result;
+        } finally {
+            versions.endWrite(applied, shipmentIds);
+        }
+    }
+
+    /** Compares the tables with the ledgers and the views with their queries, after all writes have ended. */
+    void checkFinalState(RetryingClient client) throws SQLException {
+        int[] storedVersions = new int[dataset.shipmentCount() + 1];
+        client.streamRows(CHANGED_VERSIONS, row -> storedVersions[row.getInt(1)] = row.getInt(2));
+        versions.checkFinalVersions(storedVersions);
+        violations.checkEquals(
+                "shipment_count",
+                "rows of shipments",
+                dataset.shipmentCount(),
+                client.read(Sql.of("SELECT count(*) FROM shipments")).getLong(0));
+        tables.checkTables(client, violations);
+        if (dataset.hasViews()) {
+            for (CountView view : FreightSchema.COUNT_VIEWS) {
+                checkView(client, view.name(), "SELECT * FROM " + view.name(), view.getQuery());
+            }
+            // The join has millions of rows, so both sides are reduced to checksums per depot, status and reason.
+            String checksums =
+                    "SELECT depot_id, status, reason, count(*), sum(hold_id), sum(shipment_id) FROM %s GROUP BY depot_id, status, reason";
+            checkView(
+                    client,
+                    "held_shipments",
+                    checksums.formatted("held_shipments"),
+                    checksums.formatted("(" + FreightSchema.HELD_SHIPMENTS_QUERY + ") joined"));
+        }
+    }
+
+    private void checkView(RetryingClient client, String name, String viewQuery, String recomputation)
+            throws SQLException {
+        StatementResult actual = client.read(Sql.of(viewQuery));
+        client.read(Sql.of(recomputation))
+                .describeDifference(actual)
+                .ifPresent(difference -> violations.report("view", "%s: %s", name, difference));
+    }
+}

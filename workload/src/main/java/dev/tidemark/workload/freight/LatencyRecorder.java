@@ -1,0 +1,108 @@
+package dev.tidemark.workload.freight;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.workload.load.LatencySummary;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** Latency histograms per phase and request kind, and per reporting interval. Thread-safe. */
+final class LatencyRecorder {
+    /** The label of the sum of the four kinds of correction. */
+    static final String CORRECTION = "correction";
+
+    private static final int SIGNIFICANT_DIGITS = 2;
+
+    private final NavigableMap<Long, Phase> phaseStarts =
+            new ConcurrentSkipListMap<>(Map.of(Long.MIN_VALUE, Phase.WARMUP));
+    private final Map<Phase, Map<RequestKind, Histogram>> totals = new EnumMap<>(Phase.class);
+    private final Map<RequestKind, Recorder> intervals = new EnumMap<>(RequestKind.class);
+    private final Histogram wakeUpDelays = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
+
+    LatencyRecorder() {
+        for (RequestKind kind : RequestKind.values()) {
+            intervals.put(kind, new Recorder(SIGNIFICANT_DIGITS));
+            for (Phase phase : Phase.values()) {
+                totals.computeIfAbsent(phase, _ -> new EnumMap<>(RequestKind.class))
+                        .put(kind, new ConcurrentHistogram(SIGNIFICANT_DIGITS));
+            }
+        }
+    }
+
+    void startPhase(Phase phase, long nowNanos) {
+        phaseStarts.put(nowNanos, phase);
+    }
+
+    Phase getPhase(long nanos) {
+        return requireNonNull(phaseStarts.floorEntry(nanos)).getValue();
+    }
+
+    void recordLatency(RequestKind kind, long intendedNanos, long endNanos) {
+        long micros = TimeUnit.NANOSECONDS.toMicros(endNanos - intendedNanos);
+        requireNonNull(requireNonNull(totals.get(getPhase(intendedNanos))).get(kind))
+                .recordValue(micros);
+        requireNonNull(intervals.get(kind)).recordValue(micros);
+    }
+
+    /** Records how late an idle session woke up, which is the generator's own share of each latency. */
+    void recordWakeUpDelay(long intendedNanos, long wakeUpNanos) {
+        if (getPhase(intendedNanos) != Phase.WARMUP) {
+            wakeUpDelays.recordValue(TimeUnit.NANOSECONDS.toMicros(wakeUpNanos - intendedNanos));
+        }
+    }
+
+    /** Summarizes the requests that completed since the previous call. */
+    Map<String, LatencySummary> summarizeInterval(double seconds) {
+        Map<RequestKind, Histogram> histograms = new EnumMap<>(RequestKind.class);
+        intervals.forEach((kind, recorder) -> histograms.put(kind, recorder.getIntervalHistogram()));
+        return summarizeKinds(histograms, seconds);
+    }
+
+    /** Summarizes each measured phase that has ended. */
+    Map<String, Map<String, LatencySummary>> summarizePhases() {
+        Map<String, Map<String, LatencySummary>> summaries = new LinkedHashMap<>();
+        for (Phase phase : EnumSet.range(Phase.STEADY, Phase.AFTER_SWEEP)) {
+            double seconds = getSeconds(phase);
+            if (seconds > 0) {
+                summaries.put(phase.getLabel(), summarizeKinds(requireNonNull(totals.get(phase)), seconds));
+            }
+        }
+        return summaries;
+    }
+
+    double getWakeUpDelayP99Millis() {
+        return wakeUpDelays.getValueAtPercentile(99) / 1e3;
+    }
+
+    private double getSeconds(Phase phase) {
+        long totalNanos = 0;
+        for (Map.Entry<Long, Phase> start : phaseStarts.entrySet()) {
+            Long endNanos = phaseStarts.higherKey(start.getKey());
+            if (start.getValue() == phase && endNanos != null) {
+                totalNanos += endNanos - start.getKey();
+            }
+        }
+        return totalNanos / 1e9;
+    }
+
+    private static Map<String, LatencySummary> summarizeKinds(Map<RequestKind, Histogram> histograms, double seconds) {
+        Map<String, LatencySummary> summaries = new LinkedHashMap<>();
+        Histogram corrections = new Histogram(SIGNIFICANT_DIGITS);
+        RequestKind.CORRECTIONS.forEach(kind -> corrections.add(histograms.get(kind)));
+        summaries.put(CORRECTION, LatencySummary.summarize(corrections, seconds));
+        histograms.forEach((kind, histogram) -> {
+            if (histogram.getTotalCount() > 0) {
+                summaries.put(kind.getLabel(), LatencySummary.summarize(histogram, seconds));
+            }
+        });
+        return summaries;
+    }
+}

@@ -1,0 +1,21 @@
+package dev.tidemark.workload.freight;
+
+import java.util.Locale;
+
+/** The consecutive periods of a run. A request belongs to the phase that contains its intended send time. */
+enum Phase {
+    WARMUP,
+    STEADY,
+    /** Backdated holds are reloaded and the hold writers start. */
+    BEFORE_SWEEP,
+    /** From sending the DELETE to its acknowledgment. */
+    SWEEP,
+    /** The hold writers continue while the server merges the sweep. */
+    AFTER_SWEEP,
+    /** No further requests are scheduled. */
+    DRAIN;
+
+    String getLabel() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

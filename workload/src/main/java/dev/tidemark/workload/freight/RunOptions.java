@@ -1,0 +1,142 @@
+package dev.tidemark.workload.freight;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code workload run freight}, and the rates and session counts that follow from them. */
+final class RunOptions {
+    @Option(
+            names = "--scale",
+            description = "Multiplies all rates; table sizes are those of init (default: ${DEFAULT-VALUE}).")
+    double scale = 1;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            description = "Length of the steady phase (default: ${DEFAULT-VALUE}).")
+    int durationSeconds = 60;
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "SECONDS",
+            description = "Unmeasured load before it (default: ${DEFAULT-VALUE}).")
+    int warmupSeconds = 15;
+
+    @Option(names = "--sweeps", description = "Sweeps after the steady phase (default: ${DEFAULT-VALUE}).")
+    int sweepCount = 1;
+
+    @Option(
+            names = "--after-sweep",
+            paramLabel = "SECONDS",
+            description = "Time measured after each sweep (default: ${DEFAULT-VALUE}).")
+    int afterSweepSeconds = 5;
+
+    @Option(
+            names = "--sessions",
+            description = "Sessions for corrections and pipelines (default: 2500 x min(scale, 1)).")
+    @Nullable
+    Integer sessionCount;
+
+    @Option(names = "--read-sessions", description = "Sessions for reads (default: a fifth of --sessions).")
+    @Nullable
+    Integer readSessionCount;
+
+    @Option(names = "--correction-rate", description = "Corrections per second (default: 6000 x scale).")
+    @Nullable
+    Double correctionRate;
+
+    @Option(names = "--pipeline-rate", description = "Pipelines per second (default: 100 x scale).")
+    @Nullable
+    Double pipelineRate;
+
+    @Option(names = "--ingest-rate", description = "Events per second (default: 40000 x scale).")
+    @Nullable
+    Double ingestRate;
+
+    @Option(names = "--ingest-batch", description = "Events per batch, a multiple of 100 (default: ${DEFAULT-VALUE}).")
+    int ingestBatchSize = 200;
+
+    @Option(names = "--reads-per-correction", description = "Default: ${DEFAULT-VALUE}.")
+    double readsPerCorrection = 1;
+
+    @Option(
+            names = "--hold-writers",
+            description = "Sessions that update holds during a sweep (default: 60 x min(scale, 1), at least 6).")
+    @Nullable
+    Integer holdWriterCount;
+
+    @Option(
+            names = "--hold-interval",
+            paramLabel = "MILLISECONDS",
+            description = "Interval of each hold writer (default: ${DEFAULT-VALUE}).")
+    double holdIntervalMillis = 10;
+
+    @Option(
+            names = "--socket-timeout",
+            paramLabel = "SECONDS",
+            description =
+                    "Time without a response after which the outcome is looked up on another host (default: ${DEFAULT-VALUE}).")
+    int socketTimeoutSeconds = 30;
+
+    @Option(
+            names = "--latency-csv",
+            paramLabel = "FILE",
+            description = "Write the latencies of each second and request kind.")
+    @Nullable
+    Path latencyCsvFile;
+
+    void validateRanges() {
+        checkArgument(
+                scale > 0 && durationSeconds > 0 && holdIntervalMillis > 0 && socketTimeoutSeconds > 0,
+                "--scale, --duration, --hold-interval and --socket-timeout must be positive");
+        checkArgument(
+                warmupSeconds >= 0 && sweepCount >= 0 && afterSweepSeconds >= 0 && getHoldWriterCount() >= 0,
+                "--warmup, --sweeps, --after-sweep and --hold-writers must not be negative");
+        checkArgument(
+                getCorrectionRate() >= 0 && getPipelineRate() >= 0 && getIngestRate() >= 0 && readsPerCorrection >= 0,
+                "rates must not be negative");
+        checkArgument(getSessionCount() >= 4, "--sessions must be at least 4, but is %s", getSessionCount());
+        checkArgument(getReadSessionCount() > 0, "--read-sessions must be positive, but is %s", getReadSessionCount());
+        checkArgument(
+                ingestBatchSize >= 100 && ingestBatchSize <= 10_000 && ingestBatchSize % 100 == 0,
+                "--ingest-batch must be a multiple of 100 up to 10000, but is %s",
+                ingestBatchSize);
+    }
+
+    int getSessionCount() {
+        return sessionCount != null ? sessionCount : Math.max(12, (int) Math.round(2500 * Math.min(scale, 1)));
+    }
+
+    /** Each of the three kinds of pipeline gets a thirtieth of the sessions. */
+    int getSessionCountPerPipelineKind() {
+        return getPipelineRate() == 0 ? 0 : Math.max(1, getSessionCount() / 30);
+    }
+
+    int getReadSessionCount() {
+        return readSessionCount != null ? readSessionCount : Math.max(4, getSessionCount() / 5);
+    }
+
+    /** Enough sessions to sustain the ingest rate at a batch latency of 160 ms, but no more than a fifth of all. */
+    int getIngestSessionCount() {
+        return Math.clamp(Math.round(getIngestRate() / ingestBatchSize * 0.16), 2, Math.max(2, getSessionCount() / 5));
+    }
+
+    int getHoldWriterCount() {
+        return holdWriterCount != null ? holdWriterCount : Math.max(6, (int) Math.round(60 * Math.min(scale, 1)));
+    }
+
+    double getCorrectionRate() {
+        return correctionRate != null ? correctionRate : 6000 * scale;
+    }
+
+    double getPipelineRate() {
+        return pipelineRate != null ? pipelineRate : 100 * scale;
+    }
+
+    double getIngestRate() {
+        return ingestRate != null ? ingestRate : 40_000 * scale;
+    }
+}

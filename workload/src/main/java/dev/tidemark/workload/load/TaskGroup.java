@@ -1,0 +1,46 @@
+package dev.tidemark.workload.load;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Runs tasks on virtual threads, and rethrows the first failure when they are awaited. Confined to one thread. */
+public final class TaskGroup {
+    private final List<Thread> threads = new ArrayList<>();
+    private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+
+    /** A task that can fail with any exception. */
+    public interface Task {
+        void run() throws Exception;
+    }
+
+    public void startTask(Task task) {
+        threads.add(Thread.startVirtualThread(() -> {
+            try {
+                task.run();
+            } catch (Throwable e) {
+                firstFailure.compareAndSet(null, e);
+            }
+        }));
+    }
+
+    /** Returns whether a task has failed. Any thread may call this. */
+    public boolean hasFailed() {
+        return firstFailure.get() != null;
+    }
+
+    /** Waits until every task has ended. */
+    public void awaitTasks() throws SQLException {
+        threads.forEach(Uninterruptibles::joinUninterruptibly);
+        Throwable failure = firstFailure.get();
+        if (failure != null) {
+            Throwables.throwIfInstanceOf(failure, SQLException.class);
+            Throwables.throwIfUnchecked(failure);
+            throw new IllegalStateException(failure.getMessage(), failure);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.tidemark.workload.load;
+
+import java.util.random.RandomGenerator;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** Draws keys from {@code 1..keyCount} with Zipf exponent 0.99; hot keys are scattered. Confined to one thread. */
+public final class ZipfKeys {
+    private static final double EXPONENT = 0.99;
+
+    /** A prime above every key count, so that multiplication by it permutes the keys. */
+    private static final long SCATTER_PRIME = 2_654_435_761L;
+
+    private final DiscreteSampler ranks;
+    private final int keyCount;
+
+    public ZipfKeys(RandomGenerator random, int keyCount) {
+        this.ranks = RejectionInversionZipfSampler.of(random::nextLong, keyCount, EXPONENT);
+        this.keyCount = keyCount;
+    }
+
+    public int drawKey() {
+        return (int) (ranks.sample() * SCATTER_PRIME % keyCount) + 1;
+    }
+}
