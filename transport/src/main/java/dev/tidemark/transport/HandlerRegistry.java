@@ -1,0 +1,60 @@
+package dev.tidemark.transport;
+
+import dev.tidemark.core.SqlException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The handlers of one node, by the identifier that stands for an endpoint's name on the wire. Thread-safe. */
+final class HandlerRegistry {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HandlerRegistry.class);
+
+    private final Map<Integer, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
+
+    static int getEndpointId(Endpoint<?, ?> endpoint) {
+        return endpoint.name().hashCode();
+    }
+
+    <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> function) {
+        Handler<?, ?> existing = handlers.putIfAbsent(getEndpointId(endpoint), new Handler<>(endpoint, function));
+        if (existing != null) {
+            throw new IllegalStateException("endpoint %s has the same identifier as the registered endpoint %s"
+                    .formatted(endpoint.name(), existing.endpoint().name()));
+        }
+    }
+
+    @Nullable
+    Handler<?, ?> findHandler(int endpointId) {
+        return handlers.get(endpointId);
+    }
+
+    /** The function that serves one endpoint. */
+    record Handler<Q, R>(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> function) {
+        /** Runs the function, and reports an exception that it throws through the future. */
+        CompletableFuture<R> invoke(Q request) {
+            try {
+                return function.apply(request);
+            } catch (RuntimeException | StackOverflowError failure) {
+                return CompletableFuture.failedFuture(failure);
+            }
+        }
+
+        /** Converts a failure of the function to the exception that the caller receives. */
+        RuntimeException translateFailure(Throwable failure) {
+            Throwable cause =
+                    failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+            if (cause instanceof SqlException sqlException) {
+                return sqlException;
+            }
+            if (!(cause instanceof TransportException)) {
+                LOGGER.warn("the handler of {} failed", endpoint.name(), cause);
+            }
+            return new TransportException("the handler of " + endpoint.name() + " failed: " + cause, true);
+        }
+    }
+}

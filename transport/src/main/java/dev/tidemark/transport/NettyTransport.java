@@ -1,0 +1,209 @@
+package dev.tidemark.transport;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Transport} over TCP. Each lane has its own event loops and its own connection to each peer. A message is
+ * encoded on the event loop together with all others that are waiting, and the batch is flushed once. A call to the
+ * local address runs its handler on the calling thread.
+ */
+public final class NettyTransport implements Transport, MeterBinder, AutoCloseable {
+    private static final long TIMER_TICK_MILLIS = 5;
+    private static final long PREAMBLE_TIMEOUT_MILLIS = 10_000;
+
+    private final NodeAddress localAddress;
+    private final @Nullable MutualTls tls;
+    private final HandlerRegistry registry = new HandlerRegistry();
+    private final Bootstrap clientTemplate = new Bootstrap().channel(Sockets.getChannelType());
+    private final HashedWheelTimer timer = new HashedWheelTimer(
+            new DefaultThreadFactory("rpc-timeout", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS, 2048, false);
+    private final List<LaneState> lanes;
+    private volatile boolean closed;
+
+    /**
+     * Creates a transport that can call other nodes, and that accepts their calls after {@link #listen}.
+     *
+     * @param localAddress the address by which other nodes know this one
+     * @param threadCount the event loops of the interactive lane; the other lanes get a fraction of it
+     */
+    public NettyTransport(NodeAddress localAddress, int threadCount, @Nullable MutualTls tls) {
+        this.localAddress = localAddress;
+        this.tls = tls;
+        this.lanes = Stream.of(Lane.values())
+                .map(lane -> new LaneState(
+                        Sockets.createEventLoopGroup("rpc-" + getLabel(lane), getThreadCount(lane, threadCount)),
+                        new ConcurrentHashMap<>(),
+                        new LongAdder()))
+                .toList();
+    }
+
+    /** Creates a transport without TLS that listens on {@code address}. */
+    public static NettyTransport start(NodeAddress address) throws IOException {
+        NettyTransport transport = new NettyTransport(address, 2, null);
+        transport.listen(address.host());
+        return transport;
+    }
+
+    /** Accepts connections on {@code bindHost}, at the port of the local address. Closes the transport if it cannot. */
+    public void listen(String bindHost) throws IOException {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(getLaneState(Lane.CONTROL).eventLoops())
+                .channel(Sockets.getServerChannelType())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        awaitPreamble(channel);
+                    }
+                })
+                .bind(bindHost, localAddress.port())
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            close();
+            throw new IOException(
+                    "cannot listen on %s:%d: %s"
+                            .formatted(
+                                    bindHost,
+                                    localAddress.port(),
+                                    binding.cause().getMessage()),
+                    binding.cause());
+        }
+    }
+
+    @Override
+    public NodeAddress getLocalAddress() {
+        return localAddress;
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+            NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        Call<Q, R> call = new Call<>(target, endpoint, request, timeoutMillis);
+        if (closed) {
+            call.fail("the transport is closed", false);
+        } else if (target.equals(localAddress)) {
+            call.invokeLocally(registry, timer);
+        } else {
+            call.startTimeout(timer);
+            getConnection(target, endpoint.lane()).send(call);
+        }
+        return call;
+    }
+
+    @Override
+    public <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler) {
+        registry.register(endpoint, handler);
+    }
+
+    @Override
+    public void bindTo(MeterRegistry meters) {
+        for (Lane lane : Lane.values()) {
+            FunctionCounter.builder(
+                            "tidemark.rpc.sent.bytes", getLaneState(lane).sentBytes(), LongAdder::sum)
+                    .description("Bytes of requests and responses sent to other nodes")
+                    .tag("lane", getLabel(lane))
+                    .register(meters);
+        }
+    }
+
+    /** Closes every connection and fails the pending calls. Must not be called from a handler. */
+    @Override
+    public void close() {
+        closed = true;
+        lanes.forEach(lane -> lane.eventLoops().shutdownGracefully(0, 1, TimeUnit.SECONDS));
+        lanes.forEach(lane -> lane.eventLoops().terminationFuture().awaitUninterruptibly());
+        timer.stop().forEach(timeout -> ((Call<?, ?>) timeout.task()).fail("the transport is closed", true));
+    }
+
+    private ClientConnection getConnection(NodeAddress target, Lane lane) {
+        LaneState state = getLaneState(lane);
+        ClientConnection connection = state.connections().get(target);
+        return connection != null
+                ? connection
+                : state.connections()
+                        .computeIfAbsent(
+                                target,
+                                key -> new ClientConnection(
+                                        target,
+                                        lane,
+                                        tls,
+                                        clientTemplate,
+                                        state.eventLoops().next(),
+                                        state.sentBytes()));
+    }
+
+    private void awaitPreamble(Channel channel) {
+        Sockets.configurePeerChannel(channel);
+        Future<?> timeout =
+                channel.eventLoop().schedule(() -> channel.close(), PREAMBLE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        channel.pipeline().addLast(new Preamble.Decoder(peer -> {
+            timeout.cancel(false);
+            acceptConnection(channel, peer);
+        }));
+    }
+
+    private void acceptConnection(Channel channel, Preamble peer) {
+        Preamble own = new Preamble(Preamble.PROTOCOL_VERSION, tls != null, peer.lane());
+        if (own.findIncompatibility(peer) != null) {
+            channel.writeAndFlush(own.encode()).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        LaneState state = getLaneState(peer.lane());
+        // No byte may be read before the pipeline is complete, or a peer could send frames that bypass TLS.
+        channel.config().setAutoRead(false);
+        channel.deregister()
+                .addListener(deregistered -> state.eventLoops()
+                        .register(channel)
+                        .addListener(registered -> {
+                            channel.writeAndFlush(own.encode());
+                            if (tls != null) {
+                                channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
+                            }
+                            channel.pipeline().addLast(new ServerConnection(channel, registry, state.sentBytes()));
+                            channel.config().setAutoRead(true);
+                        }));
+    }
+
+    private LaneState getLaneState(Lane lane) {
+        return lanes.get(lane.ordinal());
+    }
+
+    private static int getThreadCount(Lane lane, int interactiveThreadCount) {
+        return switch (lane) {
+            case CONTROL -> 1;
+            case INTERACTIVE -> interactiveThreadCount;
+            case REPLICATION, BULK -> Math.max(1, interactiveThreadCount / 2);
+        };
+    }
+
+    private static String getLabel(Lane lane) {
+        return lane.name().toLowerCase(Locale.ROOT);
+    }
+
+    private record LaneState(
+            EventLoopGroup eventLoops, Map<NodeAddress, ClientConnection> connections, LongAdder sentBytes) {}
+}
