@@ -1,0 +1,73 @@
+package dev.tidemark.sql.statement;
+
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.syntax.SessionCommand;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a session does to execute a statement. Expressions outside a plan read no columns. */
+public sealed interface Action {
+    /**
+     * A query.
+     *
+     * @param asOf the bigint timestamp of {@code AS OF}
+     * @param settingChanges the {@code set_config} calls, which the session applies when it runs the query
+     */
+    record Query(StatementPlan.Query plan, @Nullable Expression asOf, List<SettingChange> settingChanges)
+            implements Action {}
+
+    /** INSERT, UPDATE, DELETE or TRUNCATE of one table. */
+    record Write(StatementPlan.Write plan) implements Action {}
+
+    /** TRUNCATE: one DELETE per table, all in one transaction. */
+    record Truncate(List<StatementPlan.Write> plans) implements Action {}
+
+    /**
+     * COPY FROM STDIN. The plan's {@code Input} has the types of {@code columns}, modifiers included.
+     *
+     * @param options by lower-case name, in the modern syntax; an option without a value has {@code true}, and a column list is joined with commas
+     */
+    record CopyIn(StatementPlan.Write plan, String tableName, List<ResultColumn> columns, Map<String, String> options)
+            implements Action {}
+
+    /** COPY TO STDOUT, with {@code options} as for {@link CopyIn}. */
+    record CopyOut(StatementPlan.Query plan, List<ResultColumn> columns, Map<String, String> options)
+            implements Action {}
+
+    /** EXPLAIN of a {@link Query} or {@link Write}. The result is {@code lines}, followed by the statistics of a run if {@code analyze}. */
+    record Explain(Action action, List<String> lines, boolean analyze) implements Action {}
+
+    /**
+     * SUBSCRIBE. The result columns are {@code timestamp bigint}, {@code progress boolean} and {@code diff bigint}, followed by those of {@code plan}.
+     *
+     * @param snapshot whether the rows at the starting timestamp are sent before the changes
+     * @param progress whether rows that only report progress are sent
+     * @param asOf the bigint starting timestamp
+     * @param upTo the bigint timestamp after which the subscription ends
+     */
+    record Subscribe(
+            Plan plan,
+            boolean snapshot,
+            boolean progress,
+            @Nullable Expression asOf,
+            @Nullable Expression upTo) implements Action {}
+
+    /**
+     * Changes the catalog. Each step is applied to the latest catalog and committed, and applied again if the catalog changed meanwhile.
+     *
+     * @param undo the step to commit if a step other than the first fails
+     * @param settings the setting defaults that the statement stores, which the session must validate first
+     * @param administrative whether only an administrator may run it
+     */
+    record Ddl(List<DdlStep> steps, @Nullable DdlStep undo, Map<String, String> settings, boolean administrative)
+            implements Action {}
+
+    record Session(SessionCommand command) implements Action {}
+
+    /** The text, text and boolean arguments of one {@code set_config} call. */
+    record SettingChange(Expression name, Expression value, Expression local) {}
+}

@@ -1,0 +1,23 @@
+package dev.tidemark.sql.statement;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One change to the catalog, as a pure function. */
+@FunctionalInterface
+public interface DdlStep {
+    /** Throws {@link SqlException} if the change is invalid for {@code catalog}. */
+    Result apply(Catalog catalog, StatementContext context);
+
+    /**
+     * The outcome of a step.
+     *
+     * @param catalog the next version, or null if nothing changes, in which case the remaining steps are skipped
+     * @param write a write that is planned against the new catalog and commits with it. If the command tag is {@code SELECT}, its row count is reported.
+     */
+    record Result(@Nullable Catalog catalog, StatementPlan.@Nullable Write write, List<SqlError> notices) {}
+}

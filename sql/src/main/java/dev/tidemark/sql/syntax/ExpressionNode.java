@@ -1,0 +1,4 @@
+package dev.tidemark.sql.syntax;
+
+/** A scalar expression. */
+public interface ExpressionNode {}
