@@ -49,7 +49,7 @@ public record SqlType(TypeKind kind, int precision, int scale, boolean isArray) 
     @Override
     public String toString() {
         String modifiers = switch (kind) {
-            case VARCHAR -> precision < 0 ? "" : "(" + precision + ")";
+            case VARCHAR, BPCHAR -> precision < 0 ? "" : "(" + precision + ")";
             case NUMERIC -> precision < 0 ? "" : "(" + precision + "," + scale + ")";
             default -> "";
         };

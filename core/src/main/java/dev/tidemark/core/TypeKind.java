@@ -1,7 +1,10 @@
 package dev.tidemark.core;
 
+import java.util.Locale;
+
 /**
- * The SQL types, each with its PostgreSQL OIDs and its Java representation. SQL NULL is {@code null}.
+ * The SQL types, each with its PostgreSQL OIDs and its Java representation. SQL NULL is {@code null}. Dates and
+ * timestamps represent infinity by {@link Long#MAX_VALUE} and {@link Long#MIN_VALUE}. Constants may only be appended.
  */
 public enum TypeKind {
     /** {@link Boolean}. */
@@ -37,7 +40,24 @@ public enum TypeKind {
     /** {@link Row}; internal to plans. */
     RECORD("record", 2249, 2287),
     /** {@link String}: a literal or parameter whose type is not resolved yet. */
-    UNKNOWN("unknown", 705, 0);
+    UNKNOWN("unknown", 705, 0),
+    /** {@link String} without trailing spaces; the text format pads it to the declared length. */
+    BPCHAR("character", 1042, 1014),
+    /** {@link Long}: microseconds since midnight. */
+    TIME("time without time zone", 1083, 1183),
+    /** {@link String} holding the text as it was given. */
+    JSON("json", 114, 199),
+    /** {@link String}; this and the following types serve the system catalogs. */
+    NAME("name", 19, 1003),
+    CHAR("\"char\"", 18, 1002),
+    VOID("void", 2278, 0),
+    /** {@link Row} of the object's OID and its name. */
+    REGCLASS("regclass", 2205, 2210),
+    REGTYPE("regtype", 2206, 2211),
+    REGPROC("regproc", 24, 1008),
+    REGNAMESPACE("regnamespace", 4089, 4090),
+    /** {@link Row} of integers, subscripted from 0. */
+    INT2VECTOR("int2vector", 22, 1006);
 
     private final String sqlName;
     private final int oid;
@@ -59,5 +79,24 @@ public enum TypeKind {
 
     public int getArrayOid() {
         return arrayOid;
+    }
+
+    /** Returns {@code pg_type.typname}, such as {@code int4}. */
+    public String getCatalogName() {
+        return this == BOOLEAN ? "bool" : name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns {@code pg_type.typlen}: the size of the binary format, or a negative number if it varies. */
+    public int getSizeBytes() {
+        return switch (this) {
+            case BOOLEAN, CHAR -> 1;
+            case INT2 -> 2;
+            case INT4, OID, FLOAT4, DATE, VOID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> 4;
+            case INT8, FLOAT8, TIME, TIMESTAMP, TIMESTAMPTZ -> 8;
+            case UUID, INTERVAL -> 16;
+            case NAME -> 64;
+            case UNKNOWN -> -2;
+            case NUMERIC, TEXT, VARCHAR, BPCHAR, BYTEA, JSON, JSONB, RECORD, INT2VECTOR -> -1;
+        };
     }
 }

@@ -1,0 +1,111 @@
+package dev.tidemark.sql.expression;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Simplifies one node whose children are already simplified. */
+final class ConstantFolder {
+    private ConstantFolder() {}
+
+    static Expression foldNode(Expression node) {
+        return switch (node) {
+            case Expression.Column _,
+                    Expression.Constant _,
+                    Expression.Parameter _,
+                    Expression.OuterColumn _,
+                    Expression.Subquery _,
+                    Expression.Raise _ -> node;
+            case Expression.And and -> foldConnective(node, and.operands(), false, Expression.And::new);
+            case Expression.Or or -> foldConnective(node, or.operands(), true, Expression.Or::new);
+            case Expression.Case choice -> foldCase(choice);
+            case Expression.Coalesce coalesce -> foldCoalesce(coalesce);
+            case Expression.Call _,
+                    Expression.Comparison _,
+                    Expression.AnyComparison _,
+                    Expression.IsNull _,
+                    Expression.Not _,
+                    Expression.Tuple _ -> hasConstantInputs(node) ? evaluateNode(node, StatementContext.EMPTY) : node;
+        };
+    }
+
+    /** Evaluates a node that reads no column. */
+    static Expression evaluateNode(Expression node, StatementContext context) {
+        if (node instanceof Expression.Parameter parameter) {
+            return new Expression.Constant(context.parameters().get(parameter.index()), node.type());
+        }
+        try {
+            return new Expression.Constant(ExpressionCompiler.compile(node).evaluate(Row.EMPTY, context), node.type());
+        } catch (SqlException e) {
+            return new Expression.Raise(e.getError(), null, node.type());
+        }
+    }
+
+    private static boolean hasConstantInputs(Expression node) {
+        for (Expression child : Expressions.getChildren(node)) {
+            if (!(child instanceof Expression.Constant)) {
+                return false;
+            }
+        }
+        return !Intrinsics.readsContext(node) && !Intrinsics.isUnseededEntropy(node);
+    }
+
+    /** {@code absorbing} is the operand value that decides the result: false for AND, true for OR. */
+    private static Expression foldConnective(
+            Expression node,
+            List<Expression> operands,
+            boolean absorbing,
+            Function<List<Expression>, Expression> constructor) {
+        List<Expression> remaining = new ArrayList<>(operands.size());
+        for (Expression operand : operands) {
+            if (!(operand instanceof Expression.Constant constant && constant.value() instanceof Boolean value)) {
+                remaining.add(operand);
+            } else if (value == absorbing) {
+                return operand;
+            }
+        }
+        if (remaining.isEmpty()) {
+            return absorbing ? Expressions.FALSE : Expressions.TRUE;
+        }
+        if (remaining.size() == 1 || remaining.stream().allMatch(Expression.Constant.class::isInstance)) {
+            return remaining.getFirst();
+        }
+        return remaining.size() == operands.size() ? node : constructor.apply(remaining);
+    }
+
+    private static Expression foldCase(Expression.Case choice) {
+        List<Expression> conditions = new ArrayList<>();
+        List<Expression> results = new ArrayList<>();
+        Expression otherwise = choice.otherwise();
+        for (int index = 0; index < choice.conditions().size(); index++) {
+            Expression condition = choice.conditions().get(index);
+            if (!(condition instanceof Expression.Constant constant)) {
+                conditions.add(condition);
+                results.add(choice.results().get(index));
+            } else if (Boolean.TRUE.equals(constant.value())) {
+                otherwise = retainType(choice.results().get(index), choice.type());
+                break;
+            }
+        }
+        return conditions.isEmpty() ? otherwise : new Expression.Case(conditions, results, otherwise);
+    }
+
+    private static Expression foldCoalesce(Expression.Coalesce coalesce) {
+        for (Expression operand : coalesce.operands()) {
+            if (!(operand instanceof Expression.Constant constant)) {
+                return coalesce;
+            }
+            if (constant.value() != null) {
+                return retainType(constant, coalesce.type());
+            }
+        }
+        return new Expression.Constant(null, coalesce.type());
+    }
+
+    private static Expression retainType(Expression expression, SqlType type) {
+        return expression.type().equals(type) ? expression : Intrinsics.createRelabeling(expression, type);
+    }
+}

@@ -1,0 +1,128 @@
+package dev.tidemark.sql.expression;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.function.FunctionRegistry;
+import dev.tidemark.sql.value.ValueFormats;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/** Compiles expressions to trees of closures. Compilation costs about one allocation per node. */
+public final class ExpressionCompiler {
+    private ExpressionCompiler() {}
+
+    public static Evaluator compile(Expression expression) {
+        return switch (expression) {
+            case Expression.Column(int index, _) -> (row, _) -> row.get(index);
+            case Expression.Constant constant -> {
+                Object value = constant.value();
+                yield (_, _) -> value;
+            }
+            case Expression.Parameter(int index, _) -> (_, context) -> context.parameters().get(index);
+            case Expression.Call call -> compileCall(call);
+            case Expression.Comparison comparison -> ComparisonCompiler.compileComparison(comparison);
+            case Expression.AnyComparison comparison -> ComparisonCompiler.compileAnyComparison(comparison);
+            case Expression.IsNull test -> {
+                Evaluator operand = compile(test.operand());
+                yield (row, context) -> operand.evaluate(row, context) == null;
+            }
+            case Expression.Not not -> {
+                Evaluator operand = compile(not.operand());
+                yield (row, context) -> operand.evaluate(row, context) instanceof Boolean value ? !value : null;
+            }
+            case Expression.And and -> compileConnective(compileAll(and.operands()), false);
+            case Expression.Or or -> compileConnective(compileAll(or.operands()), true);
+            case Expression.Case choice -> compileCase(choice);
+            case Expression.Coalesce coalesce -> compileCoalesce(compileAll(coalesce.operands()));
+            case Expression.Tuple tuple -> compileTuple(tuple.elements());
+            case Expression.Raise raise -> compileRaise(raise);
+            case Expression.OuterColumn _, Expression.Subquery _ -> throw SqlException.createUnsupported("a subquery in this position");
+        };
+    }
+
+    public static Evaluator[] compileAll(List<Expression> expressions) {
+        Evaluator[] evaluators = new Evaluator[expressions.size()];
+        Arrays.setAll(evaluators, index -> compile(expressions.get(index)));
+        return evaluators;
+    }
+
+    /** Returns the value of each of {@code evaluators} in a new array. */
+    public static @Nullable Object[] evaluateAll(Evaluator[] evaluators, Row row, StatementContext context) {
+        @Nullable Object[] values = new Object[evaluators.length];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = evaluators[index].evaluate(row, context);
+        }
+        return values;
+    }
+
+    private static Evaluator compileCall(Expression.Call call) {
+        Evaluator[] arguments = compileAll(call.arguments());
+        Evaluator intrinsic = Intrinsics.compileCall(call, arguments);
+        return intrinsic != null ? intrinsic : FunctionRegistry.compileCall(call, arguments);
+    }
+
+    /** {@code absorbing} is the operand value that decides the result: false for AND, true for OR. */
+    private static Evaluator compileConnective(Evaluator[] operands, boolean absorbing) {
+        return (row, context) -> {
+            Boolean result = !absorbing;
+            for (Evaluator operand : operands) {
+                if (!(operand.evaluate(row, context) instanceof Boolean value)) {
+                    result = null;
+                } else if (value == absorbing) {
+                    return value;
+                }
+            }
+            return result;
+        };
+    }
+
+    private static Evaluator compileCase(Expression.Case choice) {
+        Evaluator[] conditions = compileAll(choice.conditions());
+        Evaluator[] results = compileAll(choice.results());
+        Evaluator otherwise = compile(choice.otherwise());
+        return (row, context) -> {
+            for (int index = 0; index < conditions.length; index++) {
+                if (conditions[index].isTrue(row, context)) {
+                    return results[index].evaluate(row, context);
+                }
+            }
+            return otherwise.evaluate(row, context);
+        };
+    }
+
+    private static Evaluator compileCoalesce(Evaluator[] operands) {
+        return (row, context) -> {
+            for (Evaluator operand : operands) {
+                Object value = operand.evaluate(row, context);
+                if (value != null) {
+                    return value;
+                }
+            }
+            return null;
+        };
+    }
+
+    /** A tuple of exactly the input's columns returns the input row, which keeps its encoding. */
+    private static Evaluator compileTuple(List<Expression> elements) {
+        Evaluator[] evaluators = compileAll(elements);
+        for (int index = 0; index < evaluators.length; index++) {
+            if (!(Expressions.stripRelabeling(elements.get(index)) instanceof Expression.Column column && column.index() == index)) {
+                return (row, context) -> Row.of(evaluateAll(evaluators, row, context));
+            }
+        }
+        int width = evaluators.length;
+        return (row, _) -> row.getWidth() == width ? row : row.slice(0, width);
+    }
+
+    private static Evaluator compileRaise(Expression.Raise raise) {
+        Expression detail = raise.detail() == null ? new Expression.Constant(null, SqlType.TEXT) : raise.detail();
+        Evaluator evaluator = compile(detail);
+        return (row, context) -> {
+            Object value = evaluator.evaluate(row, context);
+            SqlError error = raise.error();
+            throw (value == null ? error : error.withDetail(ValueFormats.formatText(value, detail.type(), java.time.ZoneOffset.UTC))).toException();
+        };
+    }
+}

@@ -1,0 +1,221 @@
+package dev.tidemark.sql.expression;
+
+import dev.tidemark.core.SqlType;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Inspects and rewrites expression trees. No method descends into the plan of a {@link Expression.Subquery}. */
+public final class Expressions {
+    public static final Expression TRUE = new Expression.Constant(true, SqlType.BOOLEAN);
+    public static final Expression FALSE = new Expression.Constant(false, SqlType.BOOLEAN);
+
+    private Expressions() {}
+
+    public static List<Expression> getChildren(Expression expression) {
+        return switch (expression) {
+            case Expression.Call call -> call.arguments();
+            case Expression.Comparison comparison -> List.of(comparison.left(), comparison.right());
+            case Expression.AnyComparison comparison -> List.of(comparison.left(), comparison.array());
+            case Expression.IsNull test -> List.of(test.operand());
+            case Expression.Not not -> List.of(not.operand());
+            case Expression.And and -> and.operands();
+            case Expression.Or or -> or.operands();
+            case Expression.Case choice ->
+                Stream.of(choice.conditions(), choice.results(), List.of(choice.otherwise()))
+                        .flatMap(List::stream)
+                        .toList();
+            case Expression.Coalesce coalesce -> coalesce.operands();
+            case Expression.Tuple tuple -> tuple.elements();
+            case Expression.Raise raise -> raise.detail() == null ? List.of() : List.of(raise.detail());
+            case Expression.Column _,
+                    Expression.Constant _,
+                    Expression.Parameter _,
+                    Expression.OuterColumn _,
+                    Expression.Subquery _ -> List.of();
+        };
+    }
+
+    /** Replaces each direct child. Returns {@code expression} itself if {@code mapper} returns every child itself. */
+    public static Expression mapChildren(Expression expression, UnaryOperator<Expression> mapper) {
+        List<Expression> children = getChildren(expression);
+        Expression[] mapped = null;
+        for (int index = 0; index < children.size(); index++) {
+            Expression child = mapper.apply(children.get(index));
+            if (child != children.get(index)) {
+                if (mapped == null) {
+                    mapped = children.toArray(new Expression[0]);
+                }
+                mapped[index] = child;
+            }
+        }
+        return mapped == null ? expression : replaceChildren(expression, List.of(mapped));
+    }
+
+    private static Expression replaceChildren(Expression expression, List<Expression> children) {
+        Expression first = children.getFirst();
+        return switch (expression) {
+            case Expression.Call call -> new Expression.Call(call.function(), children, call.type());
+            case Expression.Comparison comparison ->
+                new Expression.Comparison(comparison.operator(), first, children.getLast());
+            case Expression.AnyComparison comparison ->
+                new Expression.AnyComparison(comparison.operator(), first, children.getLast());
+            case Expression.IsNull _ -> new Expression.IsNull(first);
+            case Expression.Not _ -> new Expression.Not(first);
+            case Expression.And _ -> new Expression.And(children);
+            case Expression.Or _ -> new Expression.Or(children);
+            case Expression.Case choice -> {
+                int count = choice.conditions().size();
+                yield new Expression.Case(
+                        children.subList(0, count), children.subList(count, 2 * count), children.getLast());
+            }
+            case Expression.Coalesce coalesce -> new Expression.Coalesce(children, coalesce.type());
+            case Expression.Tuple tuple -> new Expression.Tuple(children, tuple.type());
+            case Expression.Raise raise -> new Expression.Raise(raise.error(), first, raise.type());
+            case Expression.Column _,
+                    Expression.Constant _,
+                    Expression.Parameter _,
+                    Expression.OuterColumn _,
+                    Expression.Subquery _ -> expression;
+        };
+    }
+
+    /** Applies {@code rule} to every node, children first. The result of {@code rule} is not visited again. */
+    public static Expression rewrite(Expression expression, UnaryOperator<Expression> rule) {
+        return rule.apply(mapChildren(expression, child -> rewrite(child, rule)));
+    }
+
+    /** Returns whether any node, the root included, satisfies {@code predicate}. */
+    public static boolean containsNode(Expression expression, Predicate<Expression> predicate) {
+        if (predicate.test(expression)) {
+            return true;
+        }
+        for (Expression child : getChildren(expression)) {
+            if (containsNode(child, predicate)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Passes every node to {@code visitor}, parents first. */
+    public static void visitNodes(Expression expression, Consumer<Expression> visitor) {
+        visitor.accept(expression);
+        for (Expression child : getChildren(expression)) {
+            visitNodes(child, visitor);
+        }
+    }
+
+    /** Returns the indexes of the input columns that {@code expression} reads. */
+    public static BitSet collectColumns(Expression expression) {
+        BitSet columns = new BitSet();
+        visitNodes(expression, node -> {
+            if (node instanceof Expression.Column column) {
+                columns.set(column.index());
+            }
+        });
+        return columns;
+    }
+
+    public static Expression remapColumns(Expression expression, IntUnaryOperator mapping) {
+        return rewrite(
+                expression,
+                node -> node instanceof Expression.Column column
+                        ? new Expression.Column(mapping.applyAsInt(column.index()), column.type())
+                        : node);
+    }
+
+    /** Replaces each column by the element of {@code replacements} at its index. */
+    public static Expression substituteColumns(Expression expression, List<Expression> replacements) {
+        return rewrite(
+                expression, node -> node instanceof Expression.Column column ? replacements.get(column.index()) : node);
+    }
+
+    /** Returns the operands of nested conjunctions. A {@code null} or TRUE predicate has none. */
+    public static List<Expression> splitConjuncts(@Nullable Expression predicate) {
+        if (predicate == null || predicate.equals(TRUE)) {
+            return List.of();
+        }
+        if (predicate instanceof Expression.And and) {
+            return and.operands().stream()
+                    .flatMap(operand -> splitConjuncts(operand).stream())
+                    .toList();
+        }
+        return List.of(predicate);
+    }
+
+    /** Returns the conjunction of {@code conjuncts}, which is {@link #TRUE} if there are none. */
+    public static Expression combineConjuncts(List<Expression> conjuncts) {
+        return switch (conjuncts.size()) {
+            case 0 -> TRUE;
+            case 1 -> conjuncts.getFirst();
+            default -> new Expression.And(List.copyOf(conjuncts));
+        };
+    }
+
+    /** Removes the outer casts that do not change the value, such as that from integer to bigint. */
+    public static Expression stripRelabeling(Expression expression) {
+        return expression instanceof Expression.Call call && call.function().equals(Intrinsics.RELABEL)
+                ? stripRelabeling(call.arguments().getFirst())
+                : expression;
+    }
+
+    /** Returns whether {@code expression} has a call such as {@code random()} that {@link #seedVolatileCalls} has not seeded. */
+    public static boolean isVolatile(Expression expression) {
+        return containsNode(expression, Intrinsics::isUnseededEntropy);
+    }
+
+    /**
+     * Makes each volatile call a function of the statement's seed, a call site and {@code rowIdentity}.
+     *
+     * @param callSites supplies numbers that are distinct within the statement
+     * @param rowIdentity expressions of any types that together differ between input rows, such as an ordinal
+     */
+    public static Expression seedVolatileCalls(
+            Expression expression, IntSupplier callSites, List<Expression> rowIdentity) {
+        return rewrite(
+                expression,
+                node -> Intrinsics.isUnseededEntropy(node)
+                        ? Intrinsics.createEntropy(callSites.getAsInt(), rowIdentity)
+                        : node);
+    }
+
+    /** Returns whether the value depends on a parameter, the statement's start time or seed, or a setting. */
+    public static boolean needsContext(Expression expression) {
+        return containsNode(expression, Intrinsics::readsContext);
+    }
+
+    /** Returns the lower-case names of the settings that {@link StatementContext#settings} must hold. */
+    public static Set<String> collectSettings(Expression expression) {
+        Set<String> names = new TreeSet<>();
+        visitNodes(expression, node -> {
+            String name = Intrinsics.getSettingName(node);
+            if (name != null) {
+                names.add(name);
+            }
+        });
+        return names;
+    }
+
+    /** Replaces everything that depends on {@code context} by constants, and folds as {@link #foldConstants} does. */
+    public static Expression bindContext(Expression expression, StatementContext context) {
+        return rewrite(
+                expression,
+                node -> Intrinsics.readsContext(node)
+                        ? ConstantFolder.evaluateNode(node, context)
+                        : ConstantFolder.foldNode(node));
+    }
+
+    /** Evaluates constant subtrees. One that fails becomes a {@link Expression.Raise}, which fails only if a row reaches it. */
+    public static Expression foldConstants(Expression expression) {
+        return rewrite(expression, ConstantFolder::foldNode);
+    }
+}

@@ -1,0 +1,115 @@
+package dev.tidemark.sql.expression;
+
+import com.google.common.hash.Hashing;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that the compiler implements itself. Only they read the statement context, so all other functions are pure. */
+public final class Intrinsics {
+    static final String RELABEL = "$relabel";
+    private static final String START_TIME = "$start_time";
+    private static final String SEED = "$seed";
+    private static final String SETTING = "$setting";
+    private static final String ENTROPY = "$entropy";
+    private static final String ROW_ID = "$row_id";
+    private static final String TIME_ZONE_SETTING = "timezone";
+
+    /** The value of {@code now()}. */
+    public static final Expression NOW = new Expression.Call(START_TIME, List.of(), SqlType.TIMESTAMPTZ);
+    /** The name of the session's time zone. */
+    public static final Expression TIME_ZONE = createSetting(TIME_ZONE_SETTING);
+    /** 16 pseudorandom bytes. It cannot be evaluated before {@link Expressions#seedVolatileCalls}. */
+    public static final Expression UNSEEDED_ENTROPY = new Expression.Call(ENTROPY, List.of(), SqlType.BYTEA);
+
+    private static final Expression STATEMENT_SEED = new Expression.Call(SEED, List.of(), SqlType.INT8);
+
+    private Intrinsics() {}
+
+    /** Returns the value of the setting {@code name}, or NULL if the context has none. */
+    public static Expression createSetting(String name) {
+        return new Expression.Call(
+                SETTING, List.of(new Expression.Constant(name.toLowerCase(Locale.ROOT), SqlType.TEXT)), SqlType.TEXT);
+    }
+
+    /** Returns the hidden key of the row with the bigint {@code ordinal}. Keys of later statements sort later. */
+    public static Expression createRowId(Expression ordinal) {
+        return new Expression.Call(ROW_ID, List.of(NOW, STATEMENT_SEED, ordinal), SqlType.BYTEA);
+    }
+
+    /** Returns {@code operand} as a {@code type} that has the same representation. */
+    public static Expression createRelabeling(Expression operand, SqlType type) {
+        return operand instanceof Expression.Constant constant
+                ? new Expression.Constant(constant.value(), type)
+                : new Expression.Call(RELABEL, List.of(operand), type);
+    }
+
+    static Expression createEntropy(int callSite, List<Expression> rowIdentity) {
+        List<Expression> inputs =
+                new ArrayList<>(List.of(STATEMENT_SEED, new Expression.Constant((long) callSite, SqlType.INT4)));
+        inputs.addAll(rowIdentity);
+        return new Expression.Call(ENTROPY, List.of(new Expression.Tuple(inputs, SqlType.RECORD)), SqlType.BYTEA);
+    }
+
+    static boolean isUnseededEntropy(Expression node) {
+        return UNSEEDED_ENTROPY.equals(node);
+    }
+
+    static boolean readsContext(Expression node) {
+        return node instanceof Expression.Parameter
+                || (node instanceof Expression.Call call
+                        && switch (call.function()) {
+                            case START_TIME, SEED, SETTING -> true;
+                            default -> false;
+                        });
+    }
+
+    static @Nullable String getSettingName(Expression node) {
+        return node instanceof Expression.Call call && call.function().equals(SETTING)
+                ? (String) ((Expression.Constant) call.arguments().getFirst()).value()
+                : null;
+    }
+
+    /** Returns null if {@code call} is not an intrinsic. */
+    static @Nullable Evaluator compileCall(Expression.Call call, Evaluator[] arguments) {
+        return switch (call.function()) {
+            case RELABEL -> arguments[0];
+            case START_TIME -> (_, context) -> context.startMicros();
+            case SEED -> (_, context) -> context.seed();
+            case SETTING -> {
+                String name = Objects.requireNonNull(getSettingName(call));
+                yield name.equals(TIME_ZONE_SETTING)
+                        ? (_, context) -> context.settings().getOrDefault(name, "UTC")
+                        : (_, context) -> context.settings().get(name);
+            }
+            case ENTROPY -> compileEntropy(arguments);
+            case ROW_ID ->
+                (row, context) -> {
+                    ByteBuffer key = ByteBuffer.allocate(arguments.length * Long.BYTES);
+                    for (Evaluator argument : arguments) {
+                        key.putLong((Long) Objects.requireNonNull(argument.evaluate(row, context)));
+                    }
+                    return Bytes.wrap(key.array());
+                };
+            default -> null;
+        };
+    }
+
+    private static Evaluator compileEntropy(Evaluator[] arguments) {
+        if (arguments.length == 0) {
+            throw SqlException.createUnsupported("a volatile function in this position");
+        }
+        return (row, context) -> {
+            Row inputs = (Row) Objects.requireNonNull(arguments[0].evaluate(row, context));
+            return Bytes.wrap(
+                    Hashing.murmur3_128().hashBytes(inputs.getEncoded()).asBytes());
+        };
+    }
+}

@@ -1,0 +1,11 @@
+package dev.tidemark.sql.function;
+
+import dev.tidemark.core.Row;
+import java.util.Iterator;
+
+/** A set-returning function. Any thread may call it. */
+@FunctionalInterface
+public interface SetFunction {
+    /** Returns the rows for {@code arguments} lazily; there are none if an argument is NULL. */
+    Iterator<Row> generateRows(Row arguments);
+}
