@@ -1,0 +1,29 @@
+package dev.tidemark.commit.control;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.transport.NodeAddress;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The controller's view of the cluster, for operators.
+ *
+ * @param logReplicas the current Raft membership
+ * @param nodes the nodes that have sent a heartbeat to this leader, by id
+ * @param balanced whether every partition is fully replicated and none remains to be moved
+ */
+public record ClusterReport(
+        Topology topology,
+        List<NodeAddress> logReplicas,
+        Map<Integer, NodeReport> nodes,
+        long lastTimestamp,
+        boolean balanced) {
+    /** The last heartbeat of a node and its age. */
+    public record NodeReport(Heartbeat heartbeat, long ageMillis) {
+        private static final long LIVENESS_TIMEOUT_MILLIS = 2_000;
+
+        public boolean isLive() {
+            return ageMillis < LIVENESS_TIMEOUT_MILLIS;
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.tidemark.commit.control;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import java.util.Set;
+
+/** The calls that the controller serves. They are sent to the log leader through a {@code LeaderClient}. */
+public final class ControlProtocol {
+    public static final Endpoint<Heartbeat, Heartbeat.Response> HEARTBEAT =
+            Endpoint.of("control.heartbeat", Lane.CONTROL, Heartbeat.class, Heartbeat.Response.class);
+
+    public static final Endpoint<Empty, ClusterReport> GET_REPORT =
+            Endpoint.of("control.get-report", Lane.CONTROL, Empty.class, ClusterReport.class);
+
+    /** Fails with a {@code SqlException} if the cluster would be left with too few workers or log replicas. */
+    public static final Endpoint<AssignRoles, Empty> ASSIGN_ROLES =
+            Endpoint.of("control.assign-roles", Lane.CONTROL, AssignRoles.class, Empty.class);
+
+    private ControlProtocol() {}
+
+    /** Sets the roles that a node should have. The controller then moves the work of its other roles elsewhere. */
+    public record AssignRoles(int nodeId, Set<Topology.Role> roles) {}
+}

@@ -1,0 +1,28 @@
+package dev.tidemark.commit.control;
+
+import dev.tidemark.commit.cluster.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The periodic report of one node.
+ *
+ * @param node the node as it is configured, which registers it if the topology lacks its id
+ * @param topologyVersion the version of the topology that the node knows
+ */
+public record Heartbeat(
+        Topology.Node node,
+        long topologyVersion,
+        List<PartitionStatus> partitions,
+        @Nullable GatewayStatus gateway) {
+    public static final long INTERVAL_MILLIS = 200;
+
+    /**
+     * The controller's answer.
+     *
+     * @param topology null if the node's version is current
+     * @param truncationTimestamp the last timestamp that log replicas may discard
+     * @param available whether every partition has a serving replica
+     */
+    public record Response(@Nullable Topology topology, long truncationTimestamp, boolean available) {}
+}
