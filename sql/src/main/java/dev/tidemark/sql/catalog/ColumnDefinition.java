@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingValue the value of this column in rows that were stored before it was added
  * @param sequenceId the sequence of an identity column
  * @param hidden whether {@code *} omits the column, as it does the row id of a table without a primary key
+ * @param generatedAlways whether an identity column refuses explicit values
  */
 public record ColumnDefinition(
         String name,
@@ -18,8 +19,9 @@ public record ColumnDefinition(
         @Nullable Expression defaultValue,
         @Nullable Object missingValue,
         @Nullable Integer sequenceId,
-        boolean hidden) {
+        boolean hidden,
+        boolean generatedAlways) {
     public static ColumnDefinition of(String name, SqlType type) {
-        return new ColumnDefinition(name, type, false, null, null, null, false);
+        return new ColumnDefinition(name, type, false, null, null, null, false, false);
     }
 }

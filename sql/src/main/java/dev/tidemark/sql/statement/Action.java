@@ -1,6 +1,7 @@
 package dev.tidemark.sql.statement;
 
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
@@ -28,15 +29,12 @@ public sealed interface Action {
 
     /**
      * COPY FROM STDIN. The plan's {@code Input} has the types of {@code columns}, modifiers included.
-     *
-     * @param options by lower-case name, in the modern syntax; an option without a value has {@code true}, and a column list is joined with commas
      */
-    record CopyIn(StatementPlan.Write plan, String tableName, List<ResultColumn> columns, Map<String, String> options)
+    record CopyIn(StatementPlan.Write plan, String tableName, List<ResultColumn> columns, CopyOptions options)
             implements Action {}
 
-    /** COPY TO STDOUT, with {@code options} as for {@link CopyIn}. */
-    record CopyOut(StatementPlan.Query plan, List<ResultColumn> columns, Map<String, String> options)
-            implements Action {}
+    /** COPY TO STDOUT. */
+    record CopyOut(StatementPlan.Query plan, List<ResultColumn> columns, CopyOptions options) implements Action {}
 
     /** EXPLAIN of a {@link Query} or {@link Write}. The result is {@code lines}, followed by the statistics of a run if {@code analyze}. */
     record Explain(Action action, List<String> lines, boolean analyze) implements Action {}
