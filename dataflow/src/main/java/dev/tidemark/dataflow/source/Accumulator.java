@@ -1,0 +1,119 @@
+package dev.tidemark.dataflow.source;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Update;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Accumulation;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds updates into the additive rows of an {@link Accumulation}. Not thread-safe.
+ *
+ * <p>A row whose evaluation fails is counted as an error in its group instead of as a row; a key that cannot be evaluated
+ * is NULL. Keys are compared by representation, so {@code 1.0} and {@code 1.00} yield separate additive rows.
+ */
+public final class Accumulator {
+    private final @Nullable Evaluator filter;
+    private final Evaluator[] keys;
+    private final Evaluator[] sums;
+    private final Object[] keyValues;
+    private final @Nullable Object[] sumValues;
+    private final Map<Object[], ExactSum[]> groups = new Object2ObjectOpenCustomHashMap<>(ObjectArrays.HASH_STRATEGY);
+    private @Nullable SqlError rowError;
+
+    public Accumulator(Accumulation accumulation) {
+        filter = accumulation.filter() == null ? null : ExpressionCompiler.compile(accumulation.filter());
+        keys = ExpressionCompiler.compileAll(accumulation.keys());
+        sums = ExpressionCompiler.compileAll(accumulation.sums());
+        keyValues = new Object[keys.length];
+        sumValues = new Object[sums.length];
+    }
+
+    /** Adds {@code diff} copies of the input row {@code row}. It never throws for bad data. */
+    public void add(Row row, long diff) {
+        rowError = null;
+        if (filter != null && !Boolean.TRUE.equals(evaluate(filter, row)) && rowError == null) {
+            return;
+        }
+        evaluateAll(keys, row, keyValues);
+        evaluateAll(sums, row, sumValues);
+        ExactSum[] group = getGroup();
+        if (rowError != null) {
+            group[0].addError(rowError, diff);
+            return;
+        }
+        group[0].addInteger(diff);
+        for (int index = 0; index < sumValues.length; index++) {
+            group[index + 1].add(sumValues[index], diff);
+        }
+    }
+
+    /** Adds {@code diff} copies of a row that is already additive. */
+    public void merge(Row additiveRow, long diff) {
+        System.arraycopy(additiveRow.getValues(), 0, keyValues, 0, keys.length);
+        ExactSum[] group = getGroup();
+        for (int index = 0; index < group.length; index++) {
+            group[index].add(additiveRow.get(keys.length + index), diff);
+        }
+    }
+
+    /** Returns the number of groups since the last {@link #drain}, by which a caller bounds memory. */
+    public int getGroupCount() {
+        return groups.size();
+    }
+
+    /** Returns the non-zero additive rows, each with a diff of 1, and resets the accumulator. */
+    public List<Update> drain() {
+        List<Update> result = new ArrayList<>(groups.size());
+        groups.forEach((key, group) -> {
+            Object[] values = Arrays.copyOf(key, key.length + group.length);
+            boolean zero = true;
+            for (int index = 0; index < group.length; index++) {
+                values[key.length + index] = group[index].toValue();
+                zero &= group[index].isZero();
+            }
+            if (!zero) {
+                result.add(new Update(Row.of(values), 1));
+            }
+        });
+        groups.clear();
+        return result;
+    }
+
+    private ExactSum[] getGroup() {
+        ExactSum[] group = groups.get(keyValues);
+        if (group == null) {
+            group = new ExactSum[sums.length + 1];
+            Arrays.setAll(group, _ -> new ExactSum());
+            groups.put(keyValues.clone(), group);
+        }
+        return group;
+    }
+
+    private void evaluateAll(Evaluator[] evaluators, Row row, @Nullable Object[] results) {
+        for (int index = 0; index < evaluators.length; index++) {
+            results[index] = evaluate(evaluators[index], row);
+        }
+    }
+
+    private @Nullable Object evaluate(Evaluator evaluator, Row row) {
+        try {
+            return evaluator.evaluate(row, StatementContext.EMPTY);
+        } catch (SqlException e) {
+            if (rowError == null) {
+                rowError = e.getError();
+            }
+            return null;
+        }
+    }
+}

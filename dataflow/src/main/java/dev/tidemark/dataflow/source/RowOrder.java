@@ -1,0 +1,42 @@
+package dev.tidemark.dataflow.source;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Values;
+import dev.tidemark.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Compares rows by a list of {@link SortKey}s. Any thread may use it. */
+public final class RowOrder implements Comparator<Row> {
+    private final SortKey[] keys;
+
+    public RowOrder(List<SortKey> keys) {
+        this.keys = keys.toArray(SortKey[]::new);
+    }
+
+    /** Returns {@code order} followed by those of {@code tieBreakColumns} that it lacks, ascending. */
+    public static List<SortKey> appendColumns(List<SortKey> order, List<Integer> tieBreakColumns) {
+        List<SortKey> result = new ArrayList<>(order);
+        for (int column : tieBreakColumns) {
+            if (order.stream().noneMatch(key -> key.column() == column)) {
+                result.add(new SortKey(column, false, false));
+            }
+        }
+        return result;
+    }
+
+    @Override
+    public int compare(Row left, Row right) {
+        for (SortKey key : keys) {
+            Object leftValue = left.get(key.column());
+            Object rightValue = right.get(key.column());
+            int comparison = Values.compare(leftValue, rightValue);
+            if (comparison != 0) {
+                boolean reversed = leftValue == null || rightValue == null ? key.nullsFirst() : key.descending();
+                return reversed ? -Integer.signum(comparison) : comparison;
+            }
+        }
+        return 0;
+    }
+}
