@@ -20,5 +20,23 @@ public final class Limits {
     /** Longest request id, in UTF-8 bytes. */
     public static final int MAX_REQUEST_ID_BYTES = 256;
 
+    /** Most tokens in one statement. */
+    public static final int MAX_STATEMENT_TOKENS = 1_000_000;
+
+    /** Most tokens in a text of several statements. */
+    public static final int MAX_TEXT_TOKENS = 5_000_000;
+
+    /** Most parameters in one statement, as in the wire protocol. */
+    public static final int MAX_PARAMETER_COUNT = 65_535;
+
+    /** Most relational operators in one statement, after views and subqueries are expanded. */
+    public static final int MAX_OPERATOR_COUNT = 10_000;
+
+    /** Deepest nesting of relational operators, and of expressions after they are expanded. */
+    public static final int MAX_PLAN_DEPTH = 400;
+
+    /** Most expression nodes that the planning of one statement may create or copy. */
+    public static final int MAX_PLANNING_STEPS = 4_000_000;
+
     private Limits() {}
 }

@@ -1,8 +1,19 @@
 package dev.tidemark.sql.parser;
 
-import dev.tidemark.core.SqlException;
+import dev.tidemark.sql.parser.SqlParser.RootContext;
+import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ParsedStatement;
+import dev.tidemark.sql.syntax.QueryNode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
 
 /** Parses SQL text. Any thread may call it. */
 public final class StatementParser {
@@ -10,6 +21,38 @@ public final class StatementParser {
 
     /** Returns the statements of {@code text}, without the empty ones. An error in any of them fails the whole text. */
     public static List<ParsedStatement> parse(String text) {
-        throw SqlException.createUnsupported("parsing");
+        StatementSplitter splitter = new StatementSplitter(text);
+        List<ParsedStatement> statements = new ArrayList<>();
+        for (List<Token> tokens = splitter.readStatement(); !tokens.isEmpty(); tokens = splitter.readStatement()) {
+            statements.add(buildStatement(parseTokens(tokens)));
+        }
+        return statements;
+    }
+
+    /** Parses the definition of a system view. */
+    public static QueryNode parseQuery(String text) {
+        return ((DataStatement.Select) parse(text).getFirst().node()).query();
+    }
+
+    private static RootContext parseTokens(List<Token> tokens) {
+        SqlParser parser = new SqlParser(new CommonTokenStream(new ListTokenSource(tokens)));
+        parser.removeErrorListeners();
+        parser.setErrorHandler(new BailErrorStrategy());
+        parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
+        try {
+            return parser.root();
+        } catch (ParseCancellationException e) {
+            throw UnsupportedSyntax.createError(
+                    tokens, ((RecognitionException) Objects.requireNonNull(e.getCause())).getOffendingToken());
+        }
+    }
+
+    private static ParsedStatement buildStatement(RootContext root) {
+        if (root.dataStatement() != null) {
+            return new DataStatementBuilder().buildStatement(root.dataStatement());
+        }
+        return root.definition() != null
+                ? new DefinitionBuilder().buildStatement(root.definition())
+                : SessionCommandBuilder.buildStatement(root.sessionCommand());
     }
 }

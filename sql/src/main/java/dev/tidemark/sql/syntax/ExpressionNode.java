@@ -1,4 +1,87 @@
 package dev.tidemark.sql.syntax;
 
+import dev.tidemark.core.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A scalar expression. */
-public interface ExpressionNode {}
+public sealed interface ExpressionNode {
+    /** A number or boolean, or else a string or NULL of type unknown. */
+    record Literal(@Nullable Object value, SqlType type) implements ExpressionNode {}
+
+    /** The parameter with the 0-based {@code index}. */
+    record ParameterReference(int index) implements ExpressionNode {}
+
+    record ColumnReference(@Nullable String relationName, String name, int position) implements ExpressionNode {}
+
+    /** The keyword DEFAULT in place of a value. */
+    record Default() implements ExpressionNode {}
+
+    record Prefix(String operator, ExpressionNode operand, int position) implements ExpressionNode {}
+
+    /** A binary operator, comparisons and LIKE included, by its PostgreSQL name. */
+    record Binary(String operator, ExpressionNode left, ExpressionNode right, int position) implements ExpressionNode {}
+
+    record Not(ExpressionNode operand) implements ExpressionNode {}
+
+    /** AND if {@code isConjunction}, else OR. */
+    record Connective(boolean isConjunction, List<ExpressionNode> operands) implements ExpressionNode {}
+
+    record IsNull(ExpressionNode operand, boolean negated) implements ExpressionNode {}
+
+    /** IS TRUE, IS FALSE, or IS UNKNOWN if {@code value} is null. */
+    record IsTruthValue(ExpressionNode operand, @Nullable Boolean value) implements ExpressionNode {}
+
+    record NotDistinct(ExpressionNode left, ExpressionNode right) implements ExpressionNode {}
+
+    record Between(ExpressionNode operand, ExpressionNode lower, ExpressionNode upper, boolean symmetric)
+            implements ExpressionNode {}
+
+    record InList(ExpressionNode operand, List<ExpressionNode> elements) implements ExpressionNode {}
+
+    /** {@code left operator ANY | ALL (right)}, where {@code right} is an array or a {@link Subquery}. It also represents IN with a subquery. */
+    record Quantified(String operator, ExpressionNode left, ExpressionNode right, boolean isAll)
+            implements ExpressionNode {}
+
+    record Subquery(QueryNode query) implements ExpressionNode {}
+
+    record Exists(QueryNode query) implements ExpressionNode {}
+
+    record ArraySubquery(QueryNode query) implements ExpressionNode {}
+
+    record ArrayConstructor(List<ExpressionNode> elements) implements ExpressionNode {}
+
+    record RowConstructor(List<ExpressionNode> elements) implements ExpressionNode {}
+
+    record Subscript(ExpressionNode container, ExpressionNode index) implements ExpressionNode {}
+
+    record Cast(ExpressionNode operand, SqlType type) implements ExpressionNode {}
+
+    record Case(
+            @Nullable ExpressionNode subject,
+            List<ExpressionNode> conditions,
+            List<ExpressionNode> results,
+            @Nullable ExpressionNode otherwise)
+            implements ExpressionNode {}
+
+    /** A function or aggregate. {@code star} marks the argument list {@code (*)}. */
+    record Call(
+            QualifiedName name,
+            List<ExpressionNode> arguments,
+            boolean star,
+            boolean distinct,
+            List<QueryNode.SortItem> order,
+            @Nullable ExpressionNode filter)
+            implements ExpressionNode {
+        /** Creates a call of a built-in scalar function. */
+        public static Call of(String name, List<ExpressionNode> arguments, int position) {
+            return new Call(
+                    new QualifiedName(QualifiedName.CATALOG_SCHEMA, name, position),
+                    arguments,
+                    false,
+                    false,
+                    List.of(),
+                    null);
+        }
+    }
+}

@@ -1,4 +1,4 @@
 package dev.tidemark.sql.syntax;
 
 /** The root of a syntax tree. */
-public interface StatementNode {}
+public sealed interface StatementNode permits DataStatement, Definition, SessionCommand {}

@@ -1,0 +1,71 @@
+// PostgreSQL's lexical rules. The actions are in LexerActions, and scan in linear time what a regular rule cannot.
+lexer grammar SqlLexer;
+
+options { caseInsensitive = true; superClass = LexerActions; }
+
+tokens { OPEN_QUERY }
+
+ABORT: 'abort'; ADD: 'add'; ADMINISTRATOR: 'administrator'; ALL: 'all'; ALTER: 'alter'; ALWAYS: 'always';
+ANALYSE: 'analyse'; ANALYZE: 'analyze'; AND: 'and'; ANY: 'any'; ARRAY: 'array'; AS: 'as'; ASC: 'asc'; AT: 'at';
+AUTHORIZATION: 'authorization'; BEGIN: 'begin'; BETWEEN: 'between'; BINARY: 'binary'; BOTH: 'both'; BY: 'by';
+CASCADE: 'cascade'; CASE: 'case'; CAST: 'cast'; CHAIN: 'chain'; CHAR: 'char'; CHARACTER: 'character';
+CHARACTERISTICS: 'characteristics'; CHECK: 'check'; CLOSE: 'close'; COLLATE: 'collate'; COLUMN: 'column';
+COMMIT: 'commit'; COMMITTED: 'committed'; CONCURRENTLY: 'concurrently'; CONFLICT: 'conflict';
+CONSTRAINT: 'constraint'; CONTINUE: 'continue'; COPY: 'copy'; CREATE: 'create'; CROSS: 'cross'; CSV: 'csv';
+CURRENT_CATALOG: 'current_catalog'; CURRENT_DATE: 'current_date'; CURRENT_ROLE: 'current_role';
+CURRENT_SCHEMA: 'current_schema'; CURRENT_TIMESTAMP: 'current_timestamp'; CURRENT_USER: 'current_user'; DATA: 'data';
+DAY: 'day'; DEALLOCATE: 'deallocate'; DEFAULT: 'default'; DEFERRABLE: 'deferrable'; DELETE: 'delete';
+DELIMITER: 'delimiter'; DESC: 'desc'; DISCARD: 'discard'; DISTINCT: 'distinct'; DO: 'do'; DOUBLE: 'double';
+DROP: 'drop'; ELSE: 'else'; ENCODING: 'encoding'; ENCRYPTED: 'encrypted'; END: 'end'; ESCAPE: 'escape';
+EXCEPT: 'except'; EXECUTE: 'execute'; EXISTS: 'exists'; EXPLAIN: 'explain'; EXTRACT: 'extract'; FALSE: 'false';
+FETCH: 'fetch'; FILTER: 'filter'; FIRST: 'first'; FOR: 'for'; FOREIGN: 'foreign'; FROM: 'from'; FULL: 'full';
+GENERATED: 'generated'; GROUP: 'group'; HAVING: 'having'; HEADER: 'header'; HOUR: 'hour'; IDENTITY: 'identity';
+IF: 'if'; ILIKE: 'ilike'; IN: 'in'; INDEX: 'index'; INNER: 'inner'; INSERT: 'insert'; INTERSECT: 'intersect';
+INTERVAL: 'interval'; INTO: 'into'; IS: 'is'; ISNULL: 'isnull'; ISOLATION: 'isolation'; JOIN: 'join'; KEY: 'key';
+LAST: 'last'; LATERAL: 'lateral'; LEADING: 'leading'; LEFT: 'left'; LEVEL: 'level'; LIKE: 'like'; LIMIT: 'limit';
+LOCAL: 'local'; LOCALTIME: 'localtime'; LOCALTIMESTAMP: 'localtimestamp'; LOCKED: 'locked'; LOGIN: 'login';
+MATERIALIZED: 'materialized'; MINUTE: 'minute'; MONTH: 'month'; NAMES: 'names'; NATURAL: 'natural'; NEXT: 'next';
+NO: 'no'; NOT: 'not'; NOTHING: 'nothing'; NOTNULL: 'notnull'; NOWAIT: 'nowait'; NULL: 'null'; NULLS: 'nulls';
+OF: 'of'; OFFSET: 'offset'; ON: 'on'; ONLY: 'only'; OPERATOR: 'operator'; OR: 'or'; ORDER: 'order';
+ORDINALITY: 'ordinality'; OUTER: 'outer'; OVERLAPS: 'overlaps'; OVERRIDING: 'overriding'; PASSWORD: 'password';
+POSITION: 'position'; PRECISION: 'precision'; PREPARE: 'prepare'; PRIMARY: 'primary'; PROGRAM: 'program';
+QUOTE: 'quote'; READ: 'read'; REFERENCES: 'references'; REFRESH: 'refresh'; RELEASE: 'release'; RENAME: 'rename';
+REPEATABLE: 'repeatable'; REPLACE: 'replace'; RESET: 'reset'; RESTRICT: 'restrict'; RETURNING: 'returning';
+RIGHT: 'right'; ROLE: 'role'; ROLLBACK: 'rollback'; ROW: 'row'; ROWS: 'rows'; SAVEPOINT: 'savepoint';
+SECOND: 'second'; SELECT: 'select'; SERIALIZABLE: 'serializable'; SESSION: 'session'; SESSION_USER: 'session_user';
+SET: 'set'; SHARE: 'share'; SHOW: 'show'; SIMILAR: 'similar'; SKIP_: 'skip'; SOME: 'some'; START: 'start';
+STDIN: 'stdin'; STDOUT: 'stdout'; SUBSCRIBE: 'subscribe'; SUBSTRING: 'substring'; SUPERUSER: 'superuser';
+SYMMETRIC: 'symmetric'; SYSTEM: 'system'; TABLE: 'table'; TABLESAMPLE: 'tablesample'; THEN: 'then'; TIME: 'time';
+TIMESTAMP: 'timestamp'; TO: 'to'; TRAILING: 'trailing'; TRANSACTION: 'transaction'; TRIM: 'trim'; TRUE: 'true';
+TRUNCATE: 'truncate'; UNCOMMITTED: 'uncommitted'; UNION: 'union'; UNIQUE: 'unique'; UNKNOWN: 'unknown';
+UNLISTEN: 'unlisten'; UP: 'up'; UPDATE: 'update'; USER: 'user'; USING: 'using'; VACUUM: 'vacuum'; VALUE: 'value';
+VALUES: 'values'; VARIADIC: 'variadic'; VARYING: 'varying'; VERBOSE: 'verbose'; VIEW: 'view'; WHEN: 'when';
+WHERE: 'where'; WINDOW: 'window'; WITH: 'with'; WITHOUT: 'without'; WORK: 'work'; WRITE: 'write'; YEAR: 'year';
+ZONE: 'zone';
+
+OPEN: '('; CLOSE_PARENTHESIS: ')'; OPEN_BRACKET: '['; CLOSE_BRACKET: ']';
+COMMA: ','; DOT: '.'; SEMICOLON: ';'; DOUBLE_COLON: '::';
+
+LINE_COMMENT: '--' ~[\r\n]* -> skip;
+BLOCK_COMMENT: '/*' {skipBlockComment();};
+WHITESPACE: [ \t\r\n\f\u000B]+ -> skip;
+
+// The action extends the token to the whole operator, and gives it one of the types below if it has one.
+OPERATOR_SYMBOL: [-+*/<>=~!@#%^&|`?] {scanOperator();};
+PLUS: '+'; MINUS: '-'; STAR: '*'; SLASH: '/'; PERCENT: '%'; CARET: '^'; EQUAL: '='; LESS: '<'; GREATER: '>';
+NOT_EQUAL: '<>'; LESS_OR_EQUAL: '<='; GREATER_OR_EQUAL: '>=';
+
+STRING: '\'' (~'\'' | '\'\'')* '\'' | 'e\'' (~['\\] | '\'\'' | '\\' .)* '\'';
+DOLLAR_STRING: '$' (LETTER (LETTER | [0-9])*)? '$' {scanDollarString();};
+PREFIXED_STRING: ('b' | 'x' | 'n' | 'u&') '\'';
+INTEGER: DIGITS;
+DECIMAL: (DIGITS '.' DIGITS? | '.' DIGITS) EXPONENT? | DIGITS EXPONENT;
+NUMBER_WITH_SUFFIX: (DIGITS ('.' DIGITS?)? | '.' DIGITS) LETTER;
+PARAMETER: '$' [0-9]+;
+IDENTIFIER: LETTER (LETTER | [0-9$])*;
+QUOTED_IDENTIFIER: '"' (~'"' | '""')* '"';
+UNEXPECTED: .;
+
+fragment DIGITS: [0-9]+ ('_' [0-9]+)*;
+fragment EXPONENT: 'e' [+-]? [0-9]+;
+fragment LETTER options { caseInsensitive = false; }: [a-zA-Z_\u0080-\u{10FFFF}];

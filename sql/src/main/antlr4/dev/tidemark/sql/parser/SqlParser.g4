@@ -1,0 +1,221 @@
+// The subset of PostgreSQL's syntax that Tidemark executes. UnsupportedSyntax names the rest.
+// The grammar needs only a few tokens of lookahead, because StatementSplitter marks each
+// parenthesis that opens a query as OPEN_QUERY.
+parser grammar SqlParser;
+
+options { tokenVocab = SqlLexer; superClass = DepthLimitedParser; }
+
+root: (dataStatement | definition | sessionCommand) EOF;
+
+dataStatement
+    : plannable                                                                       # plainStatement
+    | EXPLAIN ('(' option (',' option)* ')' | analyze=(ANALYZE | ANALYSE)? VERBOSE?) plannable  # explain
+    | COPY (qualifiedName nameList? | subquery) direction=(FROM | TO)
+        (stream=(STDIN | STDOUT) | PROGRAM? STRING)
+        WITH? ('(' option (',' option)* ')' | legacyCopyOption*)                      # copy
+    | TRUNCATE TABLE? qualifiedName (',' qualifiedName)* (CONTINUE IDENTITY)? (CASCADE | RESTRICT)?  # truncate
+    | SUBSCRIBE TO? (qualifiedName | subquery) (WITH '(' option (',' option)* ')')?
+        (AS OF asOf=operand)? (UP TO upTo=operand)?                                   # subscribe
+    ;
+
+plannable: with? (queryTail (AS OF asOf=operand)? | insert | update | delete);
+
+option: name=label '='? (optionValue | '(' identifier (',' identifier)* ')' | star='*')?;
+optionValue: STRING | '-'? (INTEGER | DECIMAL) | identifier | TRUE | FALSE | ON;
+legacyCopyOption: flag=(BINARY | CSV | HEADER) | name=(DELIMITER | NULL | QUOTE | ESCAPE | ENCODING) AS? STRING;
+
+insert
+    : INSERT INTO qualifiedName (AS identifier)? nameList? (OVERRIDING SYSTEM VALUE)?
+        (DEFAULT VALUES | query) onConflict? returning?
+    ;
+onConflict
+    : ON CONFLICT (nameList | ON CONSTRAINT identifier)?
+        DO (NOTHING | UPDATE SET assignment (',' assignment)* where?)
+    ;
+update: UPDATE ONLY? qualifiedName (AS? identifier)? SET assignment (',' assignment)* (FROM fromList)? where? returning?;
+delete: DELETE FROM ONLY? qualifiedName (AS? identifier)? (USING fromList)? where? returning?;
+assignment: (identifier | nameList) '=' expression;
+returning: RETURNING selectList;
+
+definition
+    : CREATE TABLE ifNotExists? qualifiedName '(' tableElement (',' tableElement)* ')'  # createTable
+    | CREATE TABLE ifNotExists? qualifiedName nameList? AS query (WITH NO? DATA)?     # createTableAs
+    | CREATE UNIQUE? INDEX CONCURRENTLY? (ifNotExists? name=identifier)? ON ONLY? qualifiedName
+        (USING method=identifier)? '(' sortItem (',' sortItem)* ')' where?            # createIndex
+    | CREATE (OR REPLACE)? MATERIALIZED? VIEW ifNotExists? qualifiedName nameList? AS query (WITH DATA)?  # createView
+    | DROP (TABLE | INDEX CONCURRENTLY? | MATERIALIZED? VIEW) ifExists?
+        qualifiedName (',' qualifiedName)* (CASCADE | RESTRICT)?                      # drop
+    | ALTER TABLE ifExists? ONLY? qualifiedName alteration (',' alteration)*          # alterTable
+    | CREATE (USER | ROLE) identifier WITH? userOption*                               # createUser
+    | ALTER (USER | ROLE) identifier (SET settingAssignment | RESET qualifiedName | WITH? userOption+)  # alterUser
+    | DROP (USER | ROLE) ifExists? identifier                                         # dropUser
+    | ALTER SYSTEM (SET settingAssignment | RESET qualifiedName)                      # alterSystem
+    ;
+
+tableElement: tableConstraint | columnDefinition;
+columnDefinition: identifier typeName columnConstraint*;
+columnConstraint
+    : (CONSTRAINT identifier)?
+        ( NOT? NULL
+        | DEFAULT operand
+        | PRIMARY KEY
+        | UNIQUE
+        | CHECK '(' expression ')'
+        | GENERATED (ALWAYS | BY DEFAULT) AS IDENTITY
+        )
+    ;
+tableConstraint: (CONSTRAINT identifier)? (PRIMARY KEY nameList | UNIQUE nameList | CHECK '(' expression ')');
+alteration
+    : ADD tableConstraint                                                             # addConstraint
+    | ADD COLUMN? ifNotExists? columnDefinition                                       # addColumn
+    | DROP CONSTRAINT ifExists? identifier (CASCADE | RESTRICT)?                      # dropConstraint
+    | ALTER COLUMN? identifier (SET DEFAULT expression | DROP DEFAULT)                # setDefault
+    | ALTER COLUMN? identifier (SET | DROP) NOT NULL                                  # setNotNull
+    | RENAME (COLUMN? column=identifier)? TO newName=identifier                       # rename
+    ;
+userOption: ENCRYPTED? PASSWORD (STRING | NULL) | READ (ONLY | WRITE) | ADMINISTRATOR | SUPERUSER | LOGIN;
+ifExists: IF EXISTS;
+ifNotExists: IF NOT EXISTS;
+
+sessionCommand
+    : (BEGIN (WORK | TRANSACTION)? | START TRANSACTION) transactionModes              # begin
+    | (COMMIT | END) (WORK | TRANSACTION)? (AND NO? CHAIN)?                           # commit
+    | (ROLLBACK | ABORT) (WORK | TRANSACTION)? (AND NO? CHAIN | TO SAVEPOINT? identifier)?  # rollback
+    | SAVEPOINT identifier                                                            # savepoint
+    | RELEASE SAVEPOINT? identifier                                                   # release
+    | SET (SESSION CHARACTERISTICS AS | SESSION | LOCAL)? TRANSACTION transactionModes  # setTransaction
+    | SET (SESSION | local=LOCAL)? (TIME ZONE (DEFAULT | LOCAL | optionValue) | NAMES STRING | settingAssignment)  # set
+    | RESET settingName                                                               # reset
+    | SHOW settingName                                                                # show
+    | PREPARE identifier ('(' typeName (',' typeName)* ')')? AS plannable             # prepare
+    | EXECUTE identifier ('(' expressionList ')')?                                    # execute
+    | DEALLOCATE PREPARE? (ALL | identifier)                                          # deallocate
+    | DISCARD (ALL | identifier)                                                      # discard
+    | CLOSE (ALL | identifier)                                                        # close
+    | UNLISTEN ('*' | identifier)                                                     # unlisten
+    | (VACUUM FULL? VERBOSE? ANALYZE? | ANALYZE VERBOSE?) ('(' option (',' option)* ')')?
+        (qualifiedName (',' qualifiedName)*)?                                         # vacuum
+    | REFRESH MATERIALIZED VIEW CONCURRENTLY? qualifiedName                           # refresh
+    ;
+transactionModes: (transactionMode (','? transactionMode)*)?;
+transactionMode: ISOLATION LEVEL isolationLevel | READ (ONLY | WRITE) | NOT? DEFERRABLE;
+isolationLevel: SERIALIZABLE | REPEATABLE READ | READ (COMMITTED | UNCOMMITTED);
+settingAssignment: qualifiedName (TO | '=') (DEFAULT | optionValue (',' optionValue)*);
+settingName: ALL | TIME ZONE | TRANSACTION ISOLATION LEVEL | SESSION AUTHORIZATION | qualifiedName;
+
+query: with? queryTail;
+with: WITH commonTable (',' commonTable)*;
+commonTable: identifier nameList? AS (NOT? MATERIALIZED)? subquery;
+queryTail: queryTerm (setOperator queryTerm)* orderBy? (limit | offset | locking)*;
+setOperator: kind=(UNION | INTERSECT | EXCEPT) (ALL | DISTINCT)?;
+queryTerm
+    : SELECT (ALL | DISTINCT (ON '(' distinctOn=expressionList ')')?)? selectList? (FROM fromList)? where?
+        (GROUP BY ('(' ')' | groupBy=expressionList))? (HAVING having=expression)?    # select
+    | VALUES '(' expressionList ')' (',' '(' expressionList ')')*                     # values
+    | TABLE qualifiedName                                                             # tableQuery
+    | ('(' | OPEN_QUERY) query ')'                                                    # nestedQuery
+    ;
+subquery: OPEN_QUERY query ')';
+selectList: selectItem (',' selectItem)*;
+selectItem: (qualifiedName '.')? star='*' | expression (AS label | identifier)?;
+where: WHERE expression;
+orderBy: ORDER BY sortItem (',' sortItem)*;
+sortItem: expression (ASC | DESC)? (NULLS (FIRST | LAST))?;
+limit: LIMIT (ALL | expression) | FETCH (FIRST | NEXT) expression? (ROW | ROWS) ONLY;
+offset: OFFSET expression (ROW | ROWS)?;
+locking: FOR ((NO KEY)? UPDATE | KEY? SHARE) (OF identifier (',' identifier)*)? (NOWAIT | SKIP_ LOCKED)?;
+
+fromList: fromItem (',' fromItem)*;
+fromItem: fromPrimary join*;
+join
+    : CROSS JOIN fromPrimary
+    | NATURAL joinKind? JOIN fromPrimary
+    | joinKind? JOIN fromItem (ON expression | USING nameList)
+    ;
+joinKind: INNER | (LEFT | RIGHT | FULL) OUTER?;
+fromPrimary
+    : LATERAL? functionName '(' expressionList? ')' (WITH ORDINALITY)? alias?         # functionSource
+    | ONLY? qualifiedName alias?                                                      # tableSource
+    | LATERAL? subquery alias?                                                        # querySource
+    | '(' fromItem ')' alias?                                                         # nestedSource
+    ;
+alias: AS? identifier nameList?;
+
+expression
+    : operand                                                                         # plainExpression
+    | expression NOT? BETWEEN SYMMETRIC? lower=operand AND upper=operand              # between
+    | expression NOT? IN (subquery | '(' expressionList ')')                          # in
+    | expression NOT? (LIKE | ILIKE | SIMILAR TO) pattern=operand (ESCAPE escape=operand)?  # like
+    | left=expression operator=('=' | '<>' | '<' | '<=' | '>' | '>=') right=expression  # comparison
+    | left=expression IS NOT? DISTINCT FROM right=expression                          # isDistinct
+    | expression (IS NOT? test=(NULL | TRUE | FALSE | UNKNOWN) | test=(ISNULL | NOTNULL))  # is
+    | NOT expression                                                                  # not
+    | left=expression AND right=expression                                            # and
+    | left=expression OR right=expression                                             # or
+    ;
+
+operand
+    : token=(INTEGER | DECIMAL | STRING | PARAMETER | NULL | TRUE | FALSE | DEFAULT)  # literal
+    | INTERVAL STRING intervalUnit                                                    # intervalLiteral
+    | simpleType STRING                                                               # typedLiteral
+    | subquery                                                                        # scalarSubquery
+    | '(' expressionList ')'                                                          # parenthesized
+    | ROW '(' expressionList? ')'                                                     # row
+    | EXISTS subquery                                                                 # exists
+    | (ANY | SOME | ALL) (subquery | '(' expression ')')                              # quantifier
+    | ARRAY ('[' expressionList? ']' | subquery)                                      # array
+    | CASE subject=expression? (WHEN conditions+=expression THEN results+=expression)+
+        (ELSE otherwise=expression)? END                                              # case
+    | CAST '(' expression AS typeName ')'                                             # cast
+    | EXTRACT '(' (STRING | identifier) FROM expression ')'                           # extract
+    | POSITION '(' needle=operand IN haystack=operand ')'                             # position
+    | SUBSTRING '(' expressionList (FROM from=expression)? (FOR length=expression)? ')'  # substring
+    | TRIM '(' (BOTH | LEADING | TRAILING)? operands=expressionList? (FROM source=expressionList)? ')'  # trim
+    | name=(CURRENT_DATE | CURRENT_TIMESTAMP | LOCALTIMESTAMP | LOCALTIME | CURRENT_USER | SESSION_USER | USER
+        | CURRENT_ROLE | CURRENT_CATALOG | CURRENT_SCHEMA) ('(' INTEGER? ')')?        # contextValue
+    | functionName '(' (star='*' | (ALL | DISTINCT)? expressionList orderBy?)? ')' (FILTER '(' where ')')?  # call
+    | qualifiedName                                                                   # column
+    | operand '[' expression ']'                                                      # subscript
+    | operand '::' typeName                                                           # postfixCast
+    | operator=('+' | '-') operand                                                    # prefix
+    | operand COLLATE qualifiedName                                                   # collate
+    | left=operand AT TIME ZONE right=operand                                         # atTimeZone
+    | left=operand operator='^' right=operand                                         # binary
+    | left=operand operator=('*' | '/' | '%') right=operand                           # binary
+    | left=operand operator=('+' | '-') right=operand                                 # binary
+    | operator=OPERATOR_SYMBOL operand                                                # prefix
+    | left=operand (operator=OPERATOR_SYMBOL | OPERATOR '(' (identifier '.')? operator=. ')') right=operand  # binary
+    ;
+expressionList: expression (',' expression)*;
+intervalUnit: YEAR | MONTH | DAY | HOUR | MINUTE | SECOND;
+
+typeName: simpleType (array=ARRAY | array='[' INTEGER? ']')?;
+simpleType
+    : DOUBLE PRECISION
+    | (CHARACTER | CHAR) VARYING typeModifiers?
+    | (TIMESTAMP | TIME) typeModifiers? (WITH | WITHOUT) TIME ZONE
+    | qualifiedName typeModifiers?
+    ;
+typeModifiers: '(' INTEGER (',' INTEGER)? ')';
+
+nameList: '(' identifier (',' identifier)* ')';
+qualifiedName: identifier ('.' identifier)*;
+functionName: identifier ('.' identifier)+ | IDENTIFIER | QUOTED_IDENTIFIER | unreservedKeyword | LEFT | RIGHT;
+// Any word, reserved or not; Tokens.getName refuses other tokens.
+label: .;
+identifier
+    : IDENTIFIER | QUOTED_IDENTIFIER | unreservedKeyword
+    | EXISTS | EXTRACT | OPERATOR | POSITION | ROW | SUBSTRING | TRIM | VALUES
+    ;
+unreservedKeyword
+    : ABORT | ADD | ADMINISTRATOR | ALTER | ALWAYS | AT | BEGIN | BY | CASCADE | CHAIN | CHAR | CHARACTER
+    | CHARACTERISTICS | CLOSE | COMMIT | COMMITTED | CONFLICT | CONTINUE | COPY | CSV | DATA | DAY
+    | DEALLOCATE | DELETE | DELIMITER | DISCARD | DOUBLE | DROP | ENCODING | ENCRYPTED | ESCAPE | EXECUTE
+    | EXPLAIN | FILTER | FIRST | GENERATED | HEADER | HOUR | IDENTITY | IF | INDEX | INSERT | INTERVAL
+    | ISOLATION | KEY | LAST | LEVEL | LOCAL | LOCKED | LOGIN | MATERIALIZED | MINUTE | MONTH | NAMES | NEXT | NO
+    | NOTHING | NOWAIT | NULLS | ORDINALITY | OVERRIDING | PASSWORD | PRECISION | PREPARE | PROGRAM | QUOTE
+    | READ | REFRESH | RELEASE | RENAME | REPEATABLE | REPLACE | RESET | RESTRICT | ROLE | ROLLBACK | ROWS
+    | SAVEPOINT | SECOND | SERIALIZABLE | SESSION | SET | SHARE | SHOW | SKIP_ | START | STDIN | STDOUT
+    | SUBSCRIBE | SUPERUSER | SYSTEM | TIME | TIMESTAMP | TRANSACTION | TRUNCATE | UNCOMMITTED | UNKNOWN
+    | UNLISTEN | UP | UPDATE | VACUUM | VALUE | VARYING | VIEW | WITHOUT | WORK | WRITE | YEAR | ZONE
+    ;

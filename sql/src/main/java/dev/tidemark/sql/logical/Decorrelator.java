@@ -1,0 +1,237 @@
+package dev.tidemark.sql.logical;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.plan.Plan.JoinKind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins a relation with one that reads its columns, and returns operators that no longer do.
+ *
+ * <p>Where it can, it lifts the correlated predicates into the join condition, which gives the simple semi, anti and left joins.
+ * Otherwise it evaluates the right input once over the <em>domain</em>, the distinct values of the correlated columns, and joins the result back.
+ * Nested subqueries are handled from the inside out, so a column of a query further out is treated as a constant.
+ */
+public final class Decorrelator {
+    private static final Expression ZERO = new Constant(0L, SqlType.INT8);
+
+    private final PlanningContext context;
+
+    public Decorrelator(PlanningContext context) {
+        this.context = context;
+    }
+
+    public Relation createCrossJoin(Relation left, Relation right) {
+        return createJoin(JoinKind.INNER, left, right, List.of());
+    }
+
+    /** A full join must not be correlated. */
+    public Relation createJoin(JoinKind kind, Relation left, Relation right, List<Expression> conditions) {
+        return context.checkRelation(context.runNested(() -> removeCorrelation(kind, left, right, conditions)));
+    }
+
+    private Relation removeCorrelation(JoinKind kind, Relation left, Relation right, List<Expression> conditions) {
+        PredicateLifter.Lifted lifted =
+                new PredicateLifter(context, Relations.getOutputIds(left)).liftPredicates(right);
+        if (lifted != null) {
+            return new Relation.Join(kind, left, lifted.relation(), Relations.concat(lifted.predicates(), conditions));
+        }
+        Relation applied = kind == JoinKind.INNER ? applyToEachRow(left, right) : null;
+        if (applied != null) {
+            return Relations.createFilter(applied, conditions);
+        }
+        Domain domain = createDomain(left, right);
+        Relation result = applyToEachRow(domain.values().relation(), domain.dependent());
+        return new Relation.Join(
+                kind,
+                left,
+                result != null ? result : applyToDomain(domain.values(), domain.dependent()),
+                Relations.concat(domain.conditions(), conditions));
+    }
+
+    /** Moves the top operator of {@code right} above the join, or returns null if that is only valid for a left input without duplicates. */
+    private @Nullable Relation applyToEachRow(Relation left, Relation right) {
+        return switch (right) {
+            case Relation.Filter _, Relation.Extend _, Relation.FlatMap _, Relation.Ordinal _ ->
+                Relations.mapInputs(right, input -> createCrossJoin(left, input));
+            case Relation.Join join
+            when join.kind() != JoinKind.FULL ->
+                createJoin(join.kind(), createCrossJoin(left, join.left()), join.right(), join.conditions());
+            case Relation.Aggregate aggregate when aggregate.keys().isEmpty() -> applyScalarAggregate(left, aggregate);
+            case Relation.Values values -> applyValues(left, values);
+            default -> null;
+        };
+    }
+
+    private Relation applyValues(Relation left, Relation.Values values) {
+        if (values.rows().size() == 1) {
+            return Relations.createExtend(left, values.columns(), values.rows().getFirst());
+        }
+        Column rowIndex = context.createColumn(SqlType.INT8);
+        List<Expression> indexes = LongStream.range(0, values.rows().size())
+                .<Expression>mapToObj(index -> new Constant(index, SqlType.INT8))
+                .toList();
+        List<Expression> conditions =
+                EquiCondition.equateAll(Collections.nCopies(indexes.size(), rowIndex), indexes, false);
+        List<Expression> expressions = IntStream.range(0, values.columns().size())
+                .<Expression>mapToObj(position -> new Expression.Case(
+                        conditions,
+                        values.rows().stream().map(row -> row.get(position)).toList(),
+                        new Constant(null, values.columns().get(position).type())))
+                .toList();
+        Relation rows = new Relation.Values(
+                List.of(rowIndex), indexes.stream().map(List::of).toList());
+        return Relations.createExtend(createCrossJoin(left, rows), values.columns(), expressions);
+    }
+
+    /** A left row without a group gets the aggregates of no rows: 0 for a count and NULL for the others. */
+    private Relation applyScalarAggregate(Relation left, Relation.Aggregate aggregate) {
+        List<Column> groupedColumns = context.createColumnsFor(aggregate.columns());
+        Relation.Aggregate renamed =
+                new Relation.Aggregate(aggregate.input(), List.of(), groupedColumns, aggregate.calls());
+        PredicateLifter.Lifted grouped =
+                new PredicateLifter(context, Relations.getOutputIds(left)).liftThroughAggregate(renamed);
+        if (grouped == null) {
+            Domain domain = createDomain(left, renamed);
+            grouped =
+                    new PredicateLifter.Lifted(applyToDomain(domain.values(), domain.dependent()), domain.conditions());
+        }
+        List<Expression> results = new ArrayList<>();
+        for (int index = 0; index < groupedColumns.size(); index++) {
+            Column column = groupedColumns.get(index);
+            results.add(
+                    aggregate.calls().get(index).function().equals("count")
+                            ? new Expression.Coalesce(List.of(column, ZERO), SqlType.INT8)
+                            : column);
+        }
+        return Relations.createExtend(
+                new Relation.Join(JoinKind.LEFT, left, grouped.relation(), grouped.predicates()),
+                aggregate.columns(),
+                results);
+    }
+
+    /** Returns the rows of {@code right} for each row of {@code domain}, together with the domain's columns. */
+    private Relation applyToDomain(Projection domain, Relation right) {
+        return switch (right) {
+            case Relation.Aggregate aggregate ->
+                new Relation.Aggregate(
+                        createCrossJoin(domain.relation(), aggregate.input()),
+                        Relations.concat(aggregate.keys(), domain.columns()),
+                        aggregate.columns(),
+                        aggregate.calls());
+            case Relation.TopK topK ->
+                new Relation.TopK(
+                        createCrossJoin(domain.relation(), topK.input()),
+                        Relations.concat(topK.groupColumns(), domain.columns()),
+                        topK.order(),
+                        topK.limit(),
+                        topK.offset());
+            case Relation.Union union -> {
+                List<Relation> inputs = new ArrayList<>();
+                List<List<Column>> inputColumns = new ArrayList<>();
+                for (int index = 0; index < union.inputs().size(); index++) {
+                    Projection input = applyToDomainCopy(domain, union.inputs().get(index));
+                    inputs.add(input.relation());
+                    inputColumns.add(Relations.concat(union.inputColumns().get(index), input.columns()));
+                }
+                yield new Relation.Union(inputs, inputColumns, Relations.concat(union.columns(), domain.columns()));
+            }
+            case Relation.Join join -> applyFullJoin(domain, join);
+            default -> throw SqlException.createUnsupported("a system function whose arguments read columns");
+        };
+    }
+
+    private Relation applyFullJoin(Projection domain, Relation.Join join) {
+        Projection left = applyToDomainCopy(domain, join.left());
+        Projection right = applyToDomainCopy(domain, join.right());
+        Map<Integer, Column> renaming = ColumnSets.mapById(domain.columns(), left.columns());
+        List<Expression> conditions = Relations.concat(
+                EquiCondition.equateAll(left.columns(), right.columns(), true),
+                Relations.mapAll(join.conditions(), condition -> context.substitute(condition, renaming)));
+        List<Expression> merged = IntStream.range(0, domain.columns().size())
+                .<Expression>mapToObj(index -> new Expression.Coalesce(
+                        List.of(left.columns().get(index), right.columns().get(index)),
+                        domain.columns().get(index).type()))
+                .toList();
+        return Relations.createExtend(
+                new Relation.Join(JoinKind.FULL, left.relation(), right.relation(), conditions),
+                domain.columns(),
+                merged);
+    }
+
+    private Projection applyToDomainCopy(Projection domain, Relation right) {
+        Projection copy = context.copy(domain);
+        return new Projection(
+                createCrossJoin(
+                        copy.relation(),
+                        Relations.renameColumns(right, ColumnSets.mapById(domain.columns(), copy.columns()))),
+                copy.columns());
+    }
+
+    private Domain createDomain(Relation left, Relation right) {
+        BitSet readIds = Relations.collectAllIds(right);
+        List<Column> correlated = Relations.getOutputs(left).stream()
+                .filter(column -> readIds.get(column.index()))
+                .toList();
+        Relation source = findDomainSource(left, ColumnSets.collectIds(correlated));
+        if (isNumbered(source)) {
+            throw SqlException.createUnsupported(
+                    "this correlated subquery over rows that a volatile function or an identity column produces");
+        }
+        Projection values = context.copy(new Projection(Relations.createDistinct(source, correlated), correlated));
+        BitSet notNullIds = RelationProperties.findNotNullColumns(left);
+        List<Expression> conditions = IntStream.range(0, correlated.size())
+                .mapToObj(index -> new EquiCondition(
+                                values.columns().get(index),
+                                correlated.get(index),
+                                !notNullIds.get(correlated.get(index).index()))
+                        .toPredicate())
+                .toList();
+        return new Domain(
+                values, Relations.renameColumns(right, ColumnSets.mapById(correlated, values.columns())), conditions);
+    }
+
+    /** A copy of such a tree may number its rows differently, and then has other values. */
+    private static boolean isNumbered(Relation relation) {
+        return relation instanceof Relation.Ordinal
+                || Relations.getInputs(relation).stream().anyMatch(Decorrelator::isNumbered);
+    }
+
+    /**
+     * Returns a part of {@code relation} that has at least its values of the columns {@code ids}. Without this, each subquery would
+     * copy all earlier ones. It keeps the operators that remove rows selectively, and those that produce NULLs.
+     */
+    private static Relation findDomainSource(Relation relation, BitSet ids) {
+        boolean isSkippable = switch (relation) {
+            case Relation.Extend _, Relation.Ordinal _ -> true;
+            case Relation.Join join ->
+                join.kind() == JoinKind.LEFT
+                        || (join.kind() != JoinKind.FULL && isNumbered(join))
+                        || join.kind() == JoinKind.ANTI
+                        || (join.kind() == JoinKind.INNER
+                                && join.conditions().isEmpty()
+                                && RelationProperties.hasExactlyOneRow(join.right()));
+            default -> isNumbered(relation);
+        };
+        if (!isSkippable) {
+            return relation;
+        }
+        Relation input = Relations.getInputs(relation).getFirst();
+        BitSet missingIds = (BitSet) ids.clone();
+        missingIds.andNot(Relations.getOutputIds(input));
+        return missingIds.isEmpty() ? findDomainSource(input, ids) : relation;
+    }
+
+    /** The distinct correlated {@code values}, the right input rewritten to read them, and the {@code conditions} that join them back. */
+    private record Domain(Projection values, Relation dependent, List<Expression> conditions) {}
+}

@@ -1,0 +1,236 @@
+package dev.tidemark.sql.optimizer;
+
+import com.google.common.base.Verify;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Comparison;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.EquiCondition;
+import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.RelationProperties;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.Plan.JoinKind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds a {@link JoinGraph} as a left-deep tree. Each predicate goes to the lowest operator that has its columns. From each
+ * possible first input it greedily adds the cheapest next one, and keeps the cheapest tree.
+ */
+final class JoinOrderer {
+    /** With more inputs, only the cheapest ones are tried first. */
+    private static final int MAX_START_COUNT = 8;
+
+    private final PlanningContext context;
+    private final JoinGraph graph;
+    private final Optimizer optimizer;
+    private final EquivalenceClasses equivalences = new EquivalenceClasses();
+    private final List<Expression> unplacedPredicates = new ArrayList<>();
+    private final Map<Column, List<Expression>> restrictionsByColumn = new LinkedHashMap<>();
+    private List<List<Column>> classes = List.of();
+
+    JoinOrderer(PlanningContext context, JoinGraph graph, Optimizer optimizer) {
+        this.context = context;
+        this.graph = graph;
+        this.optimizer = optimizer;
+    }
+
+    /** An optimized leaf. */
+    private record Input(
+            JoinKind kind, Relation relation, BitSet ids, List<Expression> conditions, CostModel.Estimate estimate) {}
+
+    /** A tree over some of the inputs, with the predicates that it has not applied yet. */
+    private record Tree(
+            Relation relation, BitSet ids, CostModel.Estimate estimate, List<Expression> pendingPredicates) {}
+
+    Relation buildRelation() {
+        List<JoinGraph.Leaf> leaves = graph.getLeaves();
+        if (leaves.size() == 1) {
+            return graph.addComputedColumns(
+                    optimizer.optimizeLeaf(leaves.getFirst().relation(), graph.getPredicates()));
+        }
+        classifyPredicates();
+        List<Input> inputs = leaves.stream().map(this::optimizeInput).toList();
+        Tree best = inputs.stream()
+                .filter(input -> input.kind() == JoinKind.INNER || findSemiJoinKeys(input) != null)
+                .sorted(Comparator.comparingDouble(input -> input.estimate().getTotal()))
+                .limit(MAX_START_COUNT)
+                .map(first -> buildTree(first, inputs))
+                .min(Comparator.comparingDouble(tree -> tree.estimate().getTotal()))
+                .orElseThrow();
+        Verify.verify(
+                best.pendingPredicates().isEmpty(), "predicates read undefined columns: %s", best.pendingPredicates());
+        return graph.addComputedColumns(best.relation());
+    }
+
+    private void classifyPredicates() {
+        BitSet innerIds = new BitSet();
+        graph.getLeaves().stream()
+                .filter(leaf -> leaf.kind() == JoinKind.INNER)
+                .forEach(leaf -> innerIds.or(Relations.getOutputIds(leaf.relation())));
+        for (Expression predicate : graph.getPredicates()) {
+            context.chargeSteps(1);
+            if (!ColumnSets.readsOnly(predicate, innerIds) || !equivalences.addEquality(predicate)) {
+                unplacedPredicates.add(predicate);
+            }
+            if (Restriction.match(predicate) instanceof Restriction restriction) {
+                restrictionsByColumn
+                        .computeIfAbsent(restriction.column(), _ -> new ArrayList<>())
+                        .add(predicate);
+            }
+        }
+        classes = equivalences.getClasses();
+    }
+
+    private Input optimizeInput(JoinGraph.Leaf leaf) {
+        BitSet ids = Relations.getOutputIds(leaf.relation());
+        List<Expression> conditions = new ArrayList<>(leaf.conditions());
+        Relation relation = leaf.kind() == JoinKind.INNER
+                ? optimizer.optimizeLeaf(leaf.relation(), takeInnerPredicates(ids))
+                : optimizer.optimize(leaf.relation(), takeConditions(conditions, ids));
+        return new Input(leaf.kind(), relation, ids, conditions, CostModel.estimate(relation));
+    }
+
+    /** Returns what holds for the inner input with the columns {@code ids}: its own predicates, and those that equalities imply. */
+    private List<Expression> takeInnerPredicates(BitSet ids) {
+        context.chargeSteps(unplacedPredicates.size() + classes.size());
+        List<Expression> predicates = new ArrayList<>();
+        for (List<Column> members : classes) {
+            List<Column> localMembers =
+                    members.stream().filter(member -> ids.get(member.index())).toList();
+            if (!localMembers.isEmpty()) {
+                predicates.addAll(EquiCondition.equateAll(
+                        localMembers.subList(0, localMembers.size() - 1),
+                        localMembers.subList(1, localMembers.size()),
+                        false));
+                predicates.addAll(inferRestrictions(localMembers.getFirst(), localMembers.getFirst()));
+            }
+        }
+        predicates.addAll(takePredicates(unplacedPredicates, ids));
+        return Relations.removeDuplicates(predicates);
+    }
+
+    /** Removes and returns the conditions that read only {@code ids}, and adds the restrictions that the join keys imply. */
+    private List<Expression> takeConditions(List<Expression> conditions, BitSet ids) {
+        List<Expression> predicates = takePredicates(conditions, ids);
+        for (Expression condition : conditions) {
+            if (EquiCondition.match(condition, ids) instanceof EquiCondition key
+                    && key.inner() instanceof Column inner
+                    && key.outer() instanceof Column outer) {
+                predicates.addAll(inferRestrictions(outer, inner));
+            }
+        }
+        return predicates;
+    }
+
+    /** Returns the restrictions of the columns that equal {@code source}, as restrictions of {@code target}. */
+    private List<Expression> inferRestrictions(Column source, Column target) {
+        List<Expression> inferred = new ArrayList<>();
+        for (Column member : equivalences.getMembers(source)) {
+            for (Expression predicate : restrictionsByColumn.getOrDefault(member, List.of())) {
+                inferred.add(context.substitute(predicate, Map.of(member.index(), target)));
+            }
+        }
+        return inferred;
+    }
+
+    private static List<Expression> takePredicates(List<Expression> predicates, BitSet ids) {
+        List<Expression> taken = new ArrayList<>();
+        predicates.removeIf(predicate -> ColumnSets.readsOnly(predicate, ids) && taken.add(predicate));
+        return taken;
+    }
+
+    /** A semi join on equalities alone is an inner join with the distinct keys, which may then come first. Returns null for other joins. */
+    private static @Nullable List<Column> findSemiJoinKeys(Input input) {
+        if (input.kind() != JoinKind.SEMI || input.conditions().isEmpty()) {
+            return null;
+        }
+        List<Column> keys = new ArrayList<>();
+        for (Expression condition : input.conditions()) {
+            if (!(EquiCondition.match(condition, input.ids()) instanceof EquiCondition key
+                    && key.inner() instanceof Column column)) {
+                return null;
+            }
+            keys.add(column);
+        }
+        return keys;
+    }
+
+    private Tree buildTree(Input first, List<Input> inputs) {
+        List<Column> keys = findSemiJoinKeys(first);
+        Relation start = keys == null || RelationProperties.isUniqueOn(first.relation(), ColumnSets.collectIds(keys))
+                ? first.relation()
+                : Relations.createDistinct(first.relation(), keys);
+        Tree tree = new Tree(
+                start, first.ids(), first.estimate(), Relations.concat(first.conditions(), unplacedPredicates));
+        List<Input> remaining = new ArrayList<>(inputs);
+        remaining.removeIf(input -> input == first);
+        while (!remaining.isEmpty()) {
+            Tree best = null;
+            int bestIndex = 0;
+            for (int index = 0; index < remaining.size(); index++) {
+                Tree candidate = joinInput(tree, remaining.get(index));
+                if (candidate != null
+                        && (best == null
+                                || candidate.estimate().getTotal()
+                                        < best.estimate().getTotal())) {
+                    best = candidate;
+                    bestIndex = index;
+                }
+            }
+            tree = Objects.requireNonNull(best, "no remaining input can be joined");
+            remaining.remove(bestIndex);
+        }
+        return tree;
+    }
+
+    /** Returns null if the conditions of {@code input} read columns that {@code tree} does not have yet. */
+    private @Nullable Tree joinInput(Tree tree, Input input) {
+        context.chargeSteps(
+                1 + input.conditions().size() + (tree.pendingPredicates().size() + classes.size()) / MAX_START_COUNT);
+        BitSet ids = (BitSet) tree.ids().clone();
+        ids.or(input.ids());
+        if (!input.conditions().stream().allMatch(condition -> ColumnSets.readsOnly(condition, ids))) {
+            return null;
+        }
+        List<Expression> pending = new ArrayList<>(tree.pendingPredicates());
+        List<Expression> ready = takePredicates(pending, ids);
+        boolean isInner = input.kind() == JoinKind.INNER;
+        Relation.Join join = new Relation.Join(
+                input.kind(),
+                tree.relation(),
+                input.relation(),
+                isInner ? Relations.concat(findEqualities(tree.ids(), input.ids()), ready) : input.conditions());
+        return new Tree(
+                isInner ? join : Relations.createFilter(join, ready),
+                ids,
+                CostModel.estimateJoin(join, input.ids(), tree.estimate(), input.estimate()),
+                pending);
+    }
+
+    /** Returns one equality for each class that has members on both sides. */
+    private List<Expression> findEqualities(BitSet leftIds, BitSet rightIds) {
+        List<Expression> equalities = new ArrayList<>();
+        for (List<Column> members : classes) {
+            Optional<Column> left = members.stream()
+                    .filter(member -> leftIds.get(member.index()))
+                    .findFirst();
+            Optional<Column> right = members.stream()
+                    .filter(member -> rightIds.get(member.index()))
+                    .findFirst();
+            if (left.isPresent() && right.isPresent()) {
+                equalities.add(new Comparison(ComparisonOperator.EQUAL, left.get(), right.get()));
+            }
+        }
+        return equalities;
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tidemark.sql.optimizer;
+
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Optimizes the relations of one statement. */
+public final class Optimizer {
+    private final PlanningContext context;
+
+    public Optimizer(PlanningContext context) {
+        this.context = context;
+    }
+
+    /** Returns a plan whose columns are {@code outputs}, evaluated over the rows of {@code relation}. */
+    public Plan createPlan(Relation relation, List<? extends Expression> outputs) {
+        Relation optimized = optimize(context.checkRelation(relation), List.of());
+        return new PlanEmitter(context).emitPlan(context.checkRelation(optimized), outputs);
+    }
+
+    /** Returns an optimized relation that is equivalent to {@code relation} filtered by {@code predicates}. */
+    Relation optimize(Relation relation, List<Expression> predicates) {
+        return new JoinOrderer(context, new JoinGraph(context, relation, predicates), this).buildRelation();
+    }
+
+    /** As {@link #optimize}, for an operator that a {@link JoinGraph} does not take apart. */
+    Relation optimizeLeaf(Relation relation, List<Expression> predicates) {
+        if (predicates.contains(Expressions.FALSE)) {
+            return new Relation.Values(Relations.getOutputs(relation), List.of());
+        }
+        return switch (relation) {
+            case Relation.FlatMap flatMap -> {
+                BitSet definedIds = ColumnSets.collectIds(flatMap.columns());
+                yield pushIntoInputs(flatMap, predicates, predicate -> !ColumnSets.readsAny(predicate, definedIds));
+            }
+            case Relation.Aggregate aggregate
+            when !aggregate.keys().isEmpty() -> pushIntoGroups(aggregate, aggregate.keys(), predicates);
+            case Relation.TopK topK -> pushIntoGroups(topK, topK.groupColumns(), predicates);
+            case Relation.Union union -> pushIntoUnion(union, predicates);
+            default -> pushIntoInputs(relation, predicates, _ -> false);
+        };
+    }
+
+    private Relation pushIntoGroups(Relation relation, List<Column> groupColumns, List<Expression> predicates) {
+        BitSet groupIds = ColumnSets.collectIds(groupColumns);
+        return pushIntoInputs(relation, predicates, predicate -> ColumnSets.readsOnly(predicate, groupIds));
+    }
+
+    private Relation pushIntoInputs(Relation relation, List<Expression> predicates, Predicate<Expression> isPushable) {
+        List<Expression> pushed = predicates.stream().filter(isPushable).toList();
+        return Relations.createFilter(
+                Relations.mapInputs(relation, input -> optimize(input, pushed)),
+                predicates.stream().filter(isPushable.negate()).toList());
+    }
+
+    private Relation pushIntoUnion(Relation.Union union, List<Expression> predicates) {
+        List<Relation> inputs = new ArrayList<>();
+        for (int index = 0; index < union.inputs().size(); index++) {
+            Map<Integer, Column> sources =
+                    ColumnSets.mapById(union.columns(), union.inputColumns().get(index));
+            inputs.add(optimize(
+                    union.inputs().get(index),
+                    Relations.mapAll(predicates, predicate -> context.substitute(predicate, sources))));
+        }
+        return new Relation.Union(inputs, union.inputColumns(), union.columns());
+    }
+}

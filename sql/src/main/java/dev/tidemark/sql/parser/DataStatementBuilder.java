@@ -1,0 +1,199 @@
+package dev.tidemark.sql.parser;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.sql.parser.SqlParser.AssignmentContext;
+import dev.tidemark.sql.parser.SqlParser.CopyContext;
+import dev.tidemark.sql.parser.SqlParser.DataStatementContext;
+import dev.tidemark.sql.parser.SqlParser.DeleteContext;
+import dev.tidemark.sql.parser.SqlParser.ExplainContext;
+import dev.tidemark.sql.parser.SqlParser.IdentifierContext;
+import dev.tidemark.sql.parser.SqlParser.InsertContext;
+import dev.tidemark.sql.parser.SqlParser.OnConflictContext;
+import dev.tidemark.sql.parser.SqlParser.PlainStatementContext;
+import dev.tidemark.sql.parser.SqlParser.PlannableContext;
+import dev.tidemark.sql.parser.SqlParser.QualifiedNameContext;
+import dev.tidemark.sql.parser.SqlParser.ReturningContext;
+import dev.tidemark.sql.parser.SqlParser.SubqueryContext;
+import dev.tidemark.sql.parser.SqlParser.SubscribeContext;
+import dev.tidemark.sql.parser.SqlParser.TruncateContext;
+import dev.tidemark.sql.parser.SqlParser.UpdateContext;
+import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.ParsedStatement;
+import dev.tidemark.sql.syntax.QueryNode;
+import dev.tidemark.sql.syntax.StatementKind;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Builds and classifies one statement that reads or writes rows. */
+final class DataStatementBuilder {
+    private static final Set<String> IGNORED_EXPLAIN_OPTIONS =
+            Set.of("verbose", "costs", "timing", "summary", "buffers");
+
+    private final QueryBuilder queries = new QueryBuilder();
+    private final ExpressionBuilder expressions = queries.getExpressions();
+
+    ParsedStatement buildStatement(DataStatementContext context) {
+        return classifyStatement(
+                context,
+                switch (context) {
+                    case PlainStatementContext plain -> buildPlannable(plain.plannable());
+                    case ExplainContext explain -> buildExplain(explain);
+                    case CopyContext copy -> buildCopy(copy);
+                    case TruncateContext truncate ->
+                        new DataStatement.Truncate(truncate.qualifiedName().stream()
+                                .map(Tokens::getQualifiedName)
+                                .toList());
+                    default -> buildSubscribe((SubscribeContext) context);
+                });
+    }
+
+    ParsedStatement buildStatement(PlannableContext context) {
+        return classifyStatement(context, buildPlannable(context));
+    }
+
+    private ParsedStatement classifyStatement(ParserRuleContext context, DataStatement node) {
+        String commandTag = switch (node) {
+            case DataStatement.Select _ -> "SELECT";
+            case DataStatement.Insert _ -> "INSERT 0";
+            case DataStatement.Update _ -> "UPDATE";
+            case DataStatement.Delete _ -> "DELETE";
+            case DataStatement.Truncate _ -> "TRUNCATE TABLE";
+            default -> context.getStart().getText().toUpperCase(Locale.ROOT);
+        };
+        return new ParsedStatement(
+                Tokens.getSourceText(context.getStart(), context.getStop()),
+                node,
+                getKind(node),
+                commandTag,
+                expressions.getParameterCount());
+    }
+
+    private StatementKind getKind(DataStatement node) {
+        return switch (node) {
+            case DataStatement.Select _, DataStatement.CopyOut _ -> StatementKind.QUERY;
+            case DataStatement.Update _, DataStatement.Delete _, DataStatement.Truncate _ ->
+                StatementKind.READ_DEPENDENT_WRITE;
+            case DataStatement.Insert insert ->
+                insert.onConflict() != null || queries.readsRelation()
+                        ? StatementKind.READ_DEPENDENT_WRITE
+                        : StatementKind.BLIND_WRITE;
+            case DataStatement.CopyIn _ -> StatementKind.BLIND_WRITE;
+            case DataStatement.Explain explain ->
+                explain.analyze() ? getKind(explain.statement()) : StatementKind.QUERY;
+            case DataStatement.Subscribe _ -> StatementKind.SUBSCRIBE;
+        };
+    }
+
+    private DataStatement buildPlannable(PlannableContext context) {
+        List<QueryNode.CommonTable> with = queries.buildWith(context.with());
+        if (context.insert() != null) {
+            InsertContext insert = context.insert();
+            return new DataStatement.Insert(
+                    buildTarget(with, insert),
+                    Tokens.getNames(insert.nameList()),
+                    insert.OVERRIDING() != null,
+                    insert.query() == null ? null : queries.buildQuery(insert.query()),
+                    buildOnConflict(insert.onConflict()));
+        }
+        if (context.update() != null) {
+            UpdateContext update = context.update();
+            return new DataStatement.Update(
+                    buildTarget(with, update),
+                    buildAssignments(update.assignment()),
+                    queries.buildFromList(update.fromList()),
+                    expressions.buildOptional(update.where()));
+        }
+        if (context.delete() != null) {
+            DeleteContext delete = context.delete();
+            return new DataStatement.Delete(
+                    buildTarget(with, delete),
+                    queries.buildFromList(delete.fromList()),
+                    expressions.buildOptional(delete.where()));
+        }
+        return new DataStatement.Select(
+                queries.buildQueryTail(with, context.queryTail()), expressions.buildOptional(context.asOf));
+    }
+
+    private DataStatement.Target buildTarget(List<QueryNode.CommonTable> with, ParserRuleContext write) {
+        ReturningContext returning = write.getRuleContext(ReturningContext.class, 0);
+        return new DataStatement.Target(
+                with,
+                Tokens.getQualifiedName(write.getRuleContext(QualifiedNameContext.class, 0)),
+                Tokens.findName(write.getRuleContext(IdentifierContext.class, 0)),
+                returning == null ? List.of() : queries.buildSelectList(returning.selectList()));
+    }
+
+    private DataStatement.@Nullable OnConflict buildOnConflict(@Nullable OnConflictContext context) {
+        return context == null
+                ? null
+                : new DataStatement.OnConflict(
+                        Tokens.getNames(context.nameList()),
+                        Tokens.findName(context.identifier()),
+                        buildAssignments(context.assignment()),
+                        expressions.buildOptional(context.where()));
+    }
+
+    private List<DataStatement.Assignment> buildAssignments(List<AssignmentContext> contexts) {
+        return contexts.stream()
+                .map(context -> new DataStatement.Assignment(
+                        context.nameList() != null
+                                ? Tokens.getNames(context.nameList())
+                                : List.of(Tokens.getName(context.identifier())),
+                        context.nameList() != null,
+                        expressions.buildExpression(context.expression())))
+                .toList();
+    }
+
+    private DataStatement buildExplain(ExplainContext context) {
+        Map<String, List<String>> options = Options.buildOptions(context.option());
+        boolean analyze = Options.removeBoolean(options, "analyze", context.analyze != null);
+        options.keySet().removeAll(IGNORED_EXPLAIN_OPTIONS);
+        options.remove("format", List.of("text"));
+        Options.checkEmpty(options, "EXPLAIN");
+        return new DataStatement.Explain(buildPlannable(context.plannable()), analyze);
+    }
+
+    private DataStatement buildCopy(CopyContext context) {
+        if (context.stream == null) {
+            throw SqlException.createUnsupported("COPY with a server-side file or program")
+                    .getError()
+                    .withHint("Use STDIN or STDOUT, or psql's \\copy.")
+                    .toException();
+        }
+        Map<String, List<String>> options = Options.buildOptions(context.option());
+        context.legacyCopyOption().forEach(option -> Options.addLegacyCopyOption(options, option));
+        List<String> columnNames = Tokens.getNames(context.nameList());
+        if (context.TO() != null) {
+            return new DataStatement.CopyOut(
+                    buildSource(context.subquery(), context.qualifiedName(), columnNames), options);
+        }
+        if (context.subquery() != null) {
+            throw Tokens.createSyntaxError("syntax error", context.direction);
+        }
+        return new DataStatement.CopyIn(Tokens.getQualifiedName(context.qualifiedName()), columnNames, options);
+    }
+
+    private DataStatement buildSubscribe(SubscribeContext context) {
+        Map<String, List<String>> options = Options.buildOptions(context.option());
+        boolean snapshot = Options.removeBoolean(options, "snapshot", true);
+        boolean progress = Options.removeBoolean(options, "progress", false);
+        Options.checkEmpty(options, "SUBSCRIBE");
+        return new DataStatement.Subscribe(
+                buildSource(context.subquery(), context.qualifiedName(), List.of()),
+                snapshot,
+                progress,
+                expressions.buildOptional(context.asOf),
+                expressions.buildOptional(context.upTo));
+    }
+
+    private QueryNode buildSource(
+            @Nullable SubqueryContext subquery, QualifiedNameContext table, List<String> columnNames) {
+        return subquery != null
+                ? queries.buildQuery(subquery.query())
+                : QueryNode.selectFrom(Tokens.getQualifiedName(table), columnNames);
+    }
+}

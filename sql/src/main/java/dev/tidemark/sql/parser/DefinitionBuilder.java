@@ -1,0 +1,287 @@
+package dev.tidemark.sql.parser;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.UserDefinition;
+import dev.tidemark.sql.parser.SqlParser.AddColumnContext;
+import dev.tidemark.sql.parser.SqlParser.AddConstraintContext;
+import dev.tidemark.sql.parser.SqlParser.AlterSystemContext;
+import dev.tidemark.sql.parser.SqlParser.AlterTableContext;
+import dev.tidemark.sql.parser.SqlParser.AlterUserContext;
+import dev.tidemark.sql.parser.SqlParser.AlterationContext;
+import dev.tidemark.sql.parser.SqlParser.ColumnConstraintContext;
+import dev.tidemark.sql.parser.SqlParser.ColumnDefinitionContext;
+import dev.tidemark.sql.parser.SqlParser.CreateIndexContext;
+import dev.tidemark.sql.parser.SqlParser.CreateTableAsContext;
+import dev.tidemark.sql.parser.SqlParser.CreateTableContext;
+import dev.tidemark.sql.parser.SqlParser.CreateUserContext;
+import dev.tidemark.sql.parser.SqlParser.CreateViewContext;
+import dev.tidemark.sql.parser.SqlParser.DefinitionContext;
+import dev.tidemark.sql.parser.SqlParser.DropConstraintContext;
+import dev.tidemark.sql.parser.SqlParser.DropContext;
+import dev.tidemark.sql.parser.SqlParser.DropUserContext;
+import dev.tidemark.sql.parser.SqlParser.QualifiedNameContext;
+import dev.tidemark.sql.parser.SqlParser.RenameContext;
+import dev.tidemark.sql.parser.SqlParser.SetDefaultContext;
+import dev.tidemark.sql.parser.SqlParser.SetNotNullContext;
+import dev.tidemark.sql.parser.SqlParser.SettingAssignmentContext;
+import dev.tidemark.sql.parser.SqlParser.SortItemContext;
+import dev.tidemark.sql.parser.SqlParser.TableConstraintContext;
+import dev.tidemark.sql.parser.SqlParser.TableElementContext;
+import dev.tidemark.sql.parser.SqlParser.UserOptionContext;
+import dev.tidemark.sql.syntax.Definition;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.ParsedStatement;
+import dev.tidemark.sql.syntax.StatementKind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one statement that changes the catalog. */
+final class DefinitionBuilder {
+    private static final Map<String, SqlType> SERIAL_TYPES = Map.of(
+            "smallserial",
+            SqlType.INT2,
+            "serial2",
+            SqlType.INT2,
+            "serial",
+            SqlType.INT4,
+            "serial4",
+            SqlType.INT4,
+            "bigserial",
+            SqlType.INT8,
+            "serial8",
+            SqlType.INT8);
+
+    private final QueryBuilder queries = new QueryBuilder();
+    private final ExpressionBuilder expressions = queries.getExpressions();
+
+    ParsedStatement buildStatement(DefinitionContext context) {
+        Definition node = buildDefinition(context);
+        String commandTag = switch (node) {
+            case Definition.CreateTable _ -> "CREATE TABLE";
+            case Definition.CreateTableAs create -> create.withData() ? "SELECT" : "CREATE TABLE AS";
+            case Definition.CreateIndex _ -> "CREATE INDEX";
+            case Definition.CreateView create -> create.materialized() ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW";
+            case Definition.Drop drop -> "DROP " + drop.kind().toString().toUpperCase(Locale.ROOT);
+            case Definition.AlterTable _ -> "ALTER TABLE";
+            case Definition.CreateUser _ -> "CREATE ROLE";
+            case Definition.AlterUser _ -> "ALTER ROLE";
+            case Definition.DropUser _ -> "DROP ROLE";
+            case Definition.SetSettingDefault set -> set.userName() == null ? "ALTER SYSTEM" : "ALTER ROLE";
+        };
+        if (expressions.getParameterCount() > 0) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + expressions.getParameterCount());
+        }
+        return new ParsedStatement(
+                Tokens.getSourceText(context.getStart(), context.getStop()), node, StatementKind.DDL, commandTag, 0);
+    }
+
+    private Definition buildDefinition(DefinitionContext context) {
+        return switch (context) {
+            case CreateTableContext create -> buildCreateTable(create);
+            case CreateTableAsContext create ->
+                new Definition.CreateTableAs(
+                        Tokens.getQualifiedName(create.qualifiedName()),
+                        create.ifNotExists() != null,
+                        Tokens.getNames(create.nameList()),
+                        queries.buildQuery(create.query()),
+                        create.NO() == null);
+            case CreateIndexContext create -> buildCreateIndex(create);
+            case CreateViewContext create ->
+                new Definition.CreateView(
+                        Tokens.getQualifiedName(create.qualifiedName()),
+                        create.MATERIALIZED() != null,
+                        create.REPLACE() != null,
+                        create.ifNotExists() != null,
+                        Tokens.getNames(create.nameList()),
+                        queries.buildQuery(create.query()),
+                        Tokens.getSourceText(
+                                create.query().getStart(), create.query().getStop()));
+            case DropContext drop ->
+                new Definition.Drop(
+                        getObjectKind(drop),
+                        drop.qualifiedName().stream()
+                                .map(Tokens::getQualifiedName)
+                                .toList(),
+                        drop.ifExists() != null,
+                        drop.CASCADE() != null);
+            case AlterTableContext alter ->
+                new Definition.AlterTable(
+                        Tokens.getQualifiedName(alter.qualifiedName()),
+                        alter.ifExists() != null,
+                        alter.alteration().stream().map(this::buildAlteration).toList());
+            case CreateUserContext create ->
+                new Definition.CreateUser(Tokens.getName(create.identifier()), buildUserOptions(create.userOption()));
+            case AlterUserContext alter ->
+                alter.userOption().isEmpty()
+                        ? buildSettingDefault(
+                                Tokens.getName(alter.identifier()), alter.settingAssignment(), alter.qualifiedName())
+                        : new Definition.AlterUser(
+                                Tokens.getName(alter.identifier()), buildUserOptions(alter.userOption()));
+            case DropUserContext drop ->
+                new Definition.DropUser(Tokens.getName(drop.identifier()), drop.ifExists() != null);
+            case AlterSystemContext alter ->
+                buildSettingDefault(null, alter.settingAssignment(), alter.qualifiedName());
+            default -> throw Tokens.createSyntaxError("syntax error", context.getStart());
+        };
+    }
+
+    private static Definition.ObjectKind getObjectKind(DropContext context) {
+        if (context.VIEW() != null) {
+            return context.MATERIALIZED() != null
+                    ? Definition.ObjectKind.MATERIALIZED_VIEW
+                    : Definition.ObjectKind.VIEW;
+        }
+        return context.TABLE() != null ? Definition.ObjectKind.TABLE : Definition.ObjectKind.INDEX;
+    }
+
+    private Definition buildCreateTable(CreateTableContext context) {
+        List<Definition.ColumnSpecification> columns = new ArrayList<>();
+        List<Definition.Constraint> constraints = new ArrayList<>();
+        for (TableElementContext element : context.tableElement()) {
+            if (element.tableConstraint() != null) {
+                constraints.add(buildConstraint(element.tableConstraint()));
+            } else {
+                columns.add(buildColumn(element.columnDefinition(), constraints));
+            }
+        }
+        return new Definition.CreateTable(
+                Tokens.getQualifiedName(context.qualifiedName()), context.ifNotExists() != null, columns, constraints);
+    }
+
+    /** Adds the column's key and check constraints to {@code constraints}. */
+    private Definition.ColumnSpecification buildColumn(
+            ColumnDefinitionContext context, List<Definition.Constraint> constraints) {
+        String name = Tokens.getName(context.identifier());
+        SqlType serialType = context.typeName().array != null
+                ? null
+                : SERIAL_TYPES.get(TypeBuilder.getTypeName(context.typeName().simpleType()));
+        Definition.Identity identity = serialType == null ? Definition.Identity.NONE : Definition.Identity.BY_DEFAULT;
+        Set<Boolean> notNullDeclarations = new HashSet<>();
+        ExpressionNode defaultValue = null;
+        for (ColumnConstraintContext constraint : context.columnConstraint()) {
+            String constraintName = Tokens.findName(constraint.identifier());
+            if (constraint.NULL() != null) {
+                notNullDeclarations.add(constraint.NOT() != null);
+            } else if (constraint.CHECK() != null) {
+                constraints.add(
+                        new Definition.Check(constraintName, expressions.buildExpression(constraint.expression())));
+            } else if (constraint.PRIMARY() != null || constraint.UNIQUE() != null) {
+                constraints.add(new Definition.Key(constraintName, constraint.PRIMARY() != null, List.of(name)));
+            } else if (defaultValue != null || identity != Definition.Identity.NONE) {
+                throw new SqlException(
+                        SqlState.SYNTAX_ERROR, "multiple default values specified for column \"" + name + "\"");
+            } else if (constraint.IDENTITY() != null) {
+                identity = constraint.ALWAYS() != null ? Definition.Identity.ALWAYS : Definition.Identity.BY_DEFAULT;
+            } else {
+                defaultValue = expressions.buildOperand(constraint.operand());
+            }
+        }
+        if (identity != Definition.Identity.NONE) {
+            notNullDeclarations.add(true);
+        }
+        if (notNullDeclarations.size() > 1) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
+        }
+        return new Definition.ColumnSpecification(
+                name,
+                serialType != null ? serialType : TypeBuilder.buildType(context.typeName()),
+                notNullDeclarations.contains(true),
+                defaultValue,
+                identity);
+    }
+
+    private Definition.Constraint buildConstraint(TableConstraintContext context) {
+        String name = Tokens.findName(context.identifier());
+        return context.CHECK() != null
+                ? new Definition.Check(name, expressions.buildExpression(context.expression()))
+                : new Definition.Key(name, context.PRIMARY() != null, Tokens.getNames(context.nameList()));
+    }
+
+    /** The direction of a column is dropped, because an index only finds rows and never orders them. */
+    private Definition buildCreateIndex(CreateIndexContext context) {
+        if (context.where() != null) {
+            throw SqlException.createUnsupported("a partial index");
+        }
+        String method = Tokens.findName(context.method);
+        if (method != null && !method.equals("btree") && !method.equals("hash")) {
+            throw SqlException.createUnsupported("index method \"" + method + "\"");
+        }
+        List<String> columnNames = new ArrayList<>();
+        for (SortItemContext item : context.sortItem()) {
+            if (!(expressions.buildExpression(item.expression()) instanceof ExpressionNode.ColumnReference column)) {
+                throw SqlException.createUnsupported("an index on an expression");
+            }
+            columnNames.add(column.name());
+        }
+        return new Definition.CreateIndex(
+                Tokens.findName(context.name),
+                Tokens.getQualifiedName(context.qualifiedName()),
+                context.UNIQUE() != null,
+                context.ifNotExists() != null,
+                columnNames);
+    }
+
+    private Definition.Alteration buildAlteration(AlterationContext context) {
+        return switch (context) {
+            case AddConstraintContext add -> buildConstraint(add.tableConstraint());
+            case AddColumnContext add -> {
+                List<Definition.Constraint> constraints = new ArrayList<>();
+                yield new Definition.AddColumn(
+                        buildColumn(add.columnDefinition(), constraints), constraints, add.ifNotExists() != null);
+            }
+            case DropConstraintContext drop ->
+                new Definition.DropConstraint(Tokens.getName(drop.identifier()), drop.ifExists() != null);
+            case SetDefaultContext set ->
+                new Definition.SetDefault(
+                        Tokens.getName(set.identifier()), expressions.buildOptional(set.expression()));
+            case SetNotNullContext set ->
+                new Definition.SetNotNull(Tokens.getName(set.identifier()), set.SET() != null);
+            case RenameContext rename ->
+                new Definition.Rename(Tokens.findName(rename.column), Tokens.getName(rename.newName));
+            default -> throw Tokens.createSyntaxError("syntax error", context.getStart());
+        };
+    }
+
+    private static Definition.UserOptions buildUserOptions(List<UserOptionContext> options) {
+        List<UserDefinition.Role> roles = new ArrayList<>();
+        List<@Nullable String> passwords = new ArrayList<>();
+        for (UserOptionContext option : options) {
+            if (option.PASSWORD() != null) {
+                passwords.add(
+                        option.STRING() == null
+                                ? null
+                                : StringLiterals.decodeString(option.STRING().getSymbol()));
+            } else if (option.READ() != null) {
+                roles.add(option.ONLY() != null ? UserDefinition.Role.READ_ONLY : UserDefinition.Role.READ_WRITE);
+            } else if (option.LOGIN() == null) {
+                roles.add(UserDefinition.Role.ADMINISTRATOR);
+            }
+        }
+        if (roles.size() > 1 || passwords.size() > 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
+        }
+        return new Definition.UserOptions(
+                roles.isEmpty() ? null : roles.getFirst(),
+                !passwords.isEmpty(),
+                passwords.isEmpty() ? null : passwords.getFirst());
+    }
+
+    private static Definition buildSettingDefault(
+            @Nullable String userName, @Nullable SettingAssignmentContext assignment, QualifiedNameContext resetName) {
+        return assignment == null
+                ? new Definition.SetSettingDefault(userName, SessionCommandBuilder.getSettingName(resetName), null)
+                : new Definition.SetSettingDefault(
+                        userName,
+                        SessionCommandBuilder.getSettingName(assignment.qualifiedName()),
+                        SessionCommandBuilder.getSettingValue(assignment));
+    }
+}

@@ -1,0 +1,264 @@
+package dev.tidemark.sql.parser;
+
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.parser.SqlParser.AliasContext;
+import dev.tidemark.sql.parser.SqlParser.CommonTableContext;
+import dev.tidemark.sql.parser.SqlParser.FromItemContext;
+import dev.tidemark.sql.parser.SqlParser.FromListContext;
+import dev.tidemark.sql.parser.SqlParser.FromPrimaryContext;
+import dev.tidemark.sql.parser.SqlParser.FunctionSourceContext;
+import dev.tidemark.sql.parser.SqlParser.JoinContext;
+import dev.tidemark.sql.parser.SqlParser.LimitContext;
+import dev.tidemark.sql.parser.SqlParser.NestedQueryContext;
+import dev.tidemark.sql.parser.SqlParser.NestedSourceContext;
+import dev.tidemark.sql.parser.SqlParser.OrderByContext;
+import dev.tidemark.sql.parser.SqlParser.QualifiedNameContext;
+import dev.tidemark.sql.parser.SqlParser.QueryContext;
+import dev.tidemark.sql.parser.SqlParser.QuerySourceContext;
+import dev.tidemark.sql.parser.SqlParser.QueryTailContext;
+import dev.tidemark.sql.parser.SqlParser.QueryTermContext;
+import dev.tidemark.sql.parser.SqlParser.SelectContext;
+import dev.tidemark.sql.parser.SqlParser.SelectItemContext;
+import dev.tidemark.sql.parser.SqlParser.SelectListContext;
+import dev.tidemark.sql.parser.SqlParser.SetOperatorContext;
+import dev.tidemark.sql.parser.SqlParser.TableQueryContext;
+import dev.tidemark.sql.parser.SqlParser.TableSourceContext;
+import dev.tidemark.sql.parser.SqlParser.ValuesContext;
+import dev.tidemark.sql.parser.SqlParser.WithContext;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.FromNode;
+import dev.tidemark.sql.syntax.QualifiedName;
+import dev.tidemark.sql.syntax.QueryNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the syntax trees of queries, and notes whether they name a table or view. One instance serves one statement. */
+final class QueryBuilder {
+    private final ExpressionBuilder expressions = new ExpressionBuilder(this);
+    private final List<String> visibleCommonTables = new ArrayList<>();
+    private boolean readsRelation;
+
+    /** The joins and set operations so far. Their chains are flat in the text, but nest in the tree. */
+    private int chainedOperatorCount;
+
+    ExpressionBuilder getExpressions() {
+        return expressions;
+    }
+
+    boolean readsRelation() {
+        return readsRelation;
+    }
+
+    QueryNode buildQuery(QueryContext context) {
+        int outerCount = visibleCommonTables.size();
+        QueryNode query = buildQueryTail(buildWith(context.with()), context.queryTail());
+        visibleCommonTables.subList(outerCount, visibleCommonTables.size()).clear();
+        return query;
+    }
+
+    /** The names stay visible to what is built next. */
+    List<QueryNode.CommonTable> buildWith(@Nullable WithContext context) {
+        if (context == null) {
+            return List.of();
+        }
+        Map<String, QueryNode.CommonTable> tables = new LinkedHashMap<>();
+        for (CommonTableContext table : context.commonTable()) {
+            countChainedOperator();
+            String name = Tokens.getName(table.identifier());
+            if (tables.put(
+                            name,
+                            new QueryNode.CommonTable(
+                                    name,
+                                    Tokens.getNames(table.nameList()),
+                                    buildQuery(table.subquery().query())))
+                    != null) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_ALIAS, "WITH query name \"" + name + "\" specified more than once");
+            }
+            visibleCommonTables.add(name);
+        }
+        return List.copyOf(tables.values());
+    }
+
+    /** Locking clauses are dropped: a commit validates all that its transaction read, so a lock would add nothing. */
+    QueryNode buildQueryTail(List<QueryNode.CommonTable> commonTables, QueryTailContext context) {
+        QueryNode.Body body = buildSetOperations(context.queryTerm(), context.setOperator());
+        if (context.limit().size() > 1 || context.offset().size() > 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "multiple LIMIT or OFFSET clauses not allowed");
+        }
+        ExpressionNode offset = context.offset().isEmpty()
+                ? null
+                : expressions.buildExpression(context.offset(0).expression());
+        return new QueryNode(commonTables, body, buildOrder(context.orderBy()), buildLimit(context.limit(0)), offset);
+    }
+
+    private @Nullable ExpressionNode buildLimit(@Nullable LimitContext context) {
+        if (context == null) {
+            return null;
+        }
+        return context.FETCH() != null && context.expression() == null
+                ? new ExpressionNode.Literal(1L, SqlType.INT4)
+                : expressions.buildOptional(context.expression());
+    }
+
+    /** INTERSECT binds more tightly than UNION and EXCEPT. */
+    private QueryNode.Body buildSetOperations(List<QueryTermContext> terms, List<SetOperatorContext> operators) {
+        List<QueryNode.Body> operands = new ArrayList<>(List.of(buildTerm(terms.getFirst())));
+        List<SetOperatorContext> remainingOperators = new ArrayList<>();
+        for (int index = 0; index < operators.size(); index++) {
+            QueryNode.Body right = buildTerm(terms.get(index + 1));
+            if (operators.get(index).INTERSECT() != null) {
+                operands.add(combineBodies(operands.removeLast(), operators.get(index), right));
+            } else {
+                operands.add(right);
+                remainingOperators.add(operators.get(index));
+            }
+        }
+        QueryNode.Body result = operands.getFirst();
+        for (int index = 0; index < remainingOperators.size(); index++) {
+            result = combineBodies(result, remainingOperators.get(index), operands.get(index + 1));
+        }
+        return result;
+    }
+
+    private QueryNode.Body combineBodies(QueryNode.Body left, SetOperatorContext context, QueryNode.Body right) {
+        QueryNode.SetOperator operator =
+                QueryNode.SetOperator.valueOf(SqlLexer.VOCABULARY.getSymbolicName(context.kind.getType()));
+        boolean all = context.ALL() != null;
+        if (operator == QueryNode.SetOperator.UNION
+                && left instanceof QueryNode.SetOperation union
+                && union.operator() == operator
+                && union.all() == all) {
+            union.inputs().add(QueryNode.of(right));
+            return union;
+        }
+        countChainedOperator();
+        return new QueryNode.SetOperation(
+                operator, all, new ArrayList<>(List.of(QueryNode.of(left), QueryNode.of(right))));
+    }
+
+    private QueryNode.Body buildTerm(QueryTermContext context) {
+        return switch (context) {
+            case SelectContext select ->
+                new QueryNode.Select(
+                        select.DISTINCT() != null && select.distinctOn == null,
+                        expressions.buildList(select.distinctOn),
+                        buildSelectList(select.selectList()),
+                        buildFromList(select.fromList()),
+                        expressions.buildOptional(select.where()),
+                        select.GROUP() == null ? null : expressions.buildList(select.groupBy),
+                        expressions.buildOptional(select.having));
+            case ValuesContext values ->
+                new QueryNode.ValuesList(values.expressionList().stream()
+                        .map(expressions::buildList)
+                        .toList());
+            case TableQueryContext table ->
+                QueryNode.selectFrom(noteRelation(table.qualifiedName()), List.of())
+                        .body();
+            default -> {
+                QueryNode query = buildQuery(((NestedQueryContext) context).query());
+                yield query.isBodyOnly() ? query.body() : new QueryNode.Nested(query);
+            }
+        };
+    }
+
+    List<QueryNode.SelectItem> buildSelectList(@Nullable SelectListContext context) {
+        return context == null
+                ? List.of()
+                : context.selectItem().stream().map(this::buildSelectItem).toList();
+    }
+
+    private QueryNode.SelectItem buildSelectItem(SelectItemContext item) {
+        if (item.star != null) {
+            return new QueryNode.AllColumns(
+                    item.qualifiedName() == null
+                            ? null
+                            : Tokens.getQualifiedName(item.qualifiedName()).name());
+        }
+        return new QueryNode.SingleColumn(
+                expressions.buildExpression(item.expression()),
+                Tokens.findName(item.AS() != null ? item.label() : item.identifier()));
+    }
+
+    List<QueryNode.SortItem> buildOrder(@Nullable OrderByContext context) {
+        if (context == null) {
+            return List.of();
+        }
+        return context.sortItem().stream()
+                .map(item -> new QueryNode.SortItem(
+                        expressions.buildExpression(item.expression()),
+                        item.DESC() != null,
+                        item.NULLS() != null ? item.FIRST() != null : item.DESC() != null))
+                .toList();
+    }
+
+    List<FromNode> buildFromList(@Nullable FromListContext context) {
+        return context == null
+                ? List.of()
+                : context.fromItem().stream().map(this::buildFromItem).toList();
+    }
+
+    private FromNode buildFromItem(FromItemContext context) {
+        FromNode result = buildFromPrimary(context.fromPrimary());
+        for (JoinContext join : context.join()) {
+            countChainedOperator();
+            FromNode right =
+                    join.fromItem() != null ? buildFromItem(join.fromItem()) : buildFromPrimary(join.fromPrimary());
+            FromNode.JoinType type = join.joinKind() == null
+                    ? FromNode.JoinType.INNER
+                    : FromNode.JoinType.valueOf(SqlLexer.VOCABULARY.getSymbolicName(
+                            join.joinKind().getStart().getType()));
+            result = new FromNode.Join(
+                    type,
+                    result,
+                    right,
+                    expressions.buildOptional(join.expression()),
+                    Tokens.getNames(join.nameList()),
+                    join.NATURAL() != null);
+        }
+        return result;
+    }
+
+    private FromNode buildFromPrimary(FromPrimaryContext context) {
+        AliasContext aliasContext = context.getRuleContext(AliasContext.class, 0);
+        FromNode.Alias alias = aliasContext == null
+                ? null
+                : new FromNode.Alias(
+                        Tokens.getName(aliasContext.identifier()), Tokens.getNames(aliasContext.nameList()));
+        return switch (context) {
+            case TableSourceContext table -> new FromNode.Table(noteRelation(table.qualifiedName()), alias);
+            case QuerySourceContext query ->
+                new FromNode.Derived(buildQuery(query.subquery().query()), query.LATERAL() != null, alias);
+            case FunctionSourceContext call ->
+                new FromNode.TableFunction(
+                        Tokens.getFunctionName(call.functionName()),
+                        expressions.buildList(call.expressionList()),
+                        call.ORDINALITY() != null,
+                        alias);
+            default -> {
+                FromNode input = buildFromItem(((NestedSourceContext) context).fromItem());
+                yield alias == null ? input : new FromNode.Aliased(input, alias);
+            }
+        };
+    }
+
+    private QualifiedName noteRelation(QualifiedNameContext context) {
+        QualifiedName name = Tokens.getQualifiedName(context);
+        readsRelation |= name.schema() != null || !visibleCommonTables.contains(name.name());
+        return name;
+    }
+
+    private void countChainedOperator() {
+        if (++chainedOperatorCount > Limits.MAX_NESTING_DEPTH) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "statement has more than " + Limits.MAX_NESTING_DEPTH + " joins, WITH queries and set operations");
+        }
+    }
+}

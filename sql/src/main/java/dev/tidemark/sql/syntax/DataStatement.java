@@ -1,0 +1,66 @@
+package dev.tidemark.sql.syntax;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that reads or writes rows. Empty {@code columnNames} stand for all columns, and an empty {@code returning} for no such clause. */
+public sealed interface DataStatement extends StatementNode {
+    record Select(QueryNode query, @Nullable ExpressionNode asOf) implements DataStatement {}
+
+    /** {@code source} is null for DEFAULT VALUES. */
+    record Insert(
+            Target target,
+            List<String> columnNames,
+            boolean overridingSystemValue,
+            @Nullable QueryNode source,
+            @Nullable OnConflict onConflict)
+            implements DataStatement {}
+
+    record Update(
+            Target target,
+            List<Assignment> assignments,
+            List<FromNode> from,
+            @Nullable ExpressionNode where) implements DataStatement {}
+
+    record Delete(
+            Target target, List<FromNode> using, @Nullable ExpressionNode where) implements DataStatement {}
+
+    record Truncate(List<QualifiedName> tables) implements DataStatement {}
+
+    record CopyIn(QualifiedName table, List<String> columnNames, Map<String, List<String>> options)
+            implements DataStatement {}
+
+    record CopyOut(QueryNode query, Map<String, List<String>> options) implements DataStatement {}
+
+    record Explain(DataStatement statement, boolean analyze) implements DataStatement {}
+
+    record Subscribe(
+            QueryNode query,
+            boolean snapshot,
+            boolean progress,
+            @Nullable ExpressionNode asOf,
+            @Nullable ExpressionNode upTo)
+            implements DataStatement {}
+
+    /** The table of a write, with the clauses that all writes share. */
+    record Target(
+            List<QueryNode.CommonTable> commonTables,
+            QualifiedName table,
+            @Nullable String alias,
+            List<QueryNode.SelectItem> returning) {
+        public static Target of(QualifiedName table) {
+            return new Target(List.of(), table, null, List.of());
+        }
+    }
+
+    /** {@code isRow} marks the form {@code (a, b) = value}. */
+    record Assignment(List<String> columnNames, boolean isRow, ExpressionNode value) {}
+
+    /** DO NOTHING has no {@code assignments}. */
+    record OnConflict(
+            List<String> columnNames,
+            @Nullable String constraintName,
+            List<Assignment> assignments,
+            @Nullable ExpressionNode where) {}
+}

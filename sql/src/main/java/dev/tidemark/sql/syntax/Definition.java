@@ -1,0 +1,113 @@
+package dev.tidemark.sql.syntax;
+
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.UserDefinition;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that changes the catalog. */
+public sealed interface Definition extends StatementNode {
+    /** {@code constraints} includes those that were written as part of a column. */
+    record CreateTable(
+            QualifiedName name, boolean ifNotExists, List<ColumnSpecification> columns, List<Constraint> constraints)
+            implements Definition {}
+
+    record CreateTableAs(
+            QualifiedName name, boolean ifNotExists, List<String> columnNames, QueryNode query, boolean withData)
+            implements Definition {}
+
+    record CreateIndex(
+            @Nullable String name, QualifiedName table, boolean unique, boolean ifNotExists, List<String> columnNames)
+            implements Definition {}
+
+    record CreateView(
+            QualifiedName name,
+            boolean materialized,
+            boolean orReplace,
+            boolean ifNotExists,
+            List<String> columnNames,
+            QueryNode query,
+            String queryText)
+            implements Definition {}
+
+    record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade) implements Definition {}
+
+    record AlterTable(QualifiedName name, boolean ifExists, List<Alteration> alterations) implements Definition {}
+
+    /** A statement that only an administrator may run. */
+    sealed interface Administration extends Definition {}
+
+    record CreateUser(String name, UserOptions options) implements Administration {}
+
+    record AlterUser(String name, UserOptions options) implements Administration {}
+
+    record DropUser(String name, boolean ifExists) implements Administration {}
+
+    /** Sets the default of a setting for one user, or for the cluster if {@code userName} is null. A null {@code value} removes it. */
+    record SetSettingDefault(
+            @Nullable String userName,
+            String name,
+            @Nullable String value) implements Administration {}
+
+    /** A null {@code password} removes the password if {@code setsPassword}. */
+    record UserOptions(
+            UserDefinition.@Nullable Role role,
+            boolean setsPassword,
+            @Nullable String password) {
+        @Override
+        public String toString() {
+            return "UserOptions[role=" + role + "]";
+        }
+    }
+
+    /** The kinds of objects that share the namespace of relations. */
+    enum ObjectKind {
+        TABLE,
+        INDEX,
+        VIEW,
+        MATERIALIZED_VIEW;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        }
+    }
+
+    /** Whether a column takes its values from a sequence. */
+    enum Identity {
+        NONE,
+        BY_DEFAULT,
+        ALWAYS
+    }
+
+    record ColumnSpecification(
+            String name,
+            SqlType type,
+            boolean notNull,
+            @Nullable ExpressionNode defaultValue,
+            Identity identity) {}
+
+    /** One action of ALTER TABLE. */
+    sealed interface Alteration {}
+
+    /** A table constraint; as an alteration it is added. */
+    sealed interface Constraint extends Alteration {}
+
+    /** PRIMARY KEY or UNIQUE. */
+    record Key(@Nullable String name, boolean primary, List<String> columnNames) implements Constraint {}
+
+    record Check(@Nullable String name, ExpressionNode predicate) implements Constraint {}
+
+    record AddColumn(ColumnSpecification column, List<Constraint> constraints, boolean ifNotExists)
+            implements Alteration {}
+
+    record DropConstraint(String name, boolean ifExists) implements Alteration {}
+
+    record SetDefault(String columnName, @Nullable ExpressionNode value) implements Alteration {}
+
+    record SetNotNull(String columnName, boolean notNull) implements Alteration {}
+
+    /** Renames a column, or the table if {@code columnName} is null. */
+    record Rename(@Nullable String columnName, String newName) implements Alteration {}
+}
