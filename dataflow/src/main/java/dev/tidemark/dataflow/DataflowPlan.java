@@ -1,12 +1,16 @@
 package dev.tidemark.dataflow;
 
-import dev.tidemark.core.SqlException;
+import dev.tidemark.dataflow.operator.Execution;
+import dev.tidemark.dataflow.operator.Node;
+import dev.tidemark.dataflow.operator.NodeCompiler;
+import dev.tidemark.dataflow.operator.PlanAnalysis;
+import dev.tidemark.dataflow.operator.RunningDataflow;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Plan;
+import java.util.ArrayList;
 import java.util.List;
-
 /** A compiled plan. It is immutable, so any thread may start dataflows from it. */
 public final class DataflowPlan {
     /** Whether a dataflow will advance. */
@@ -16,28 +20,43 @@ public final class DataflowPlan {
         LIVE
     }
 
-    private DataflowPlan() {}
+    private final Node root;
+    private final int width;
+    private final boolean linear;
+
+    private DataflowPlan(Node root, int width, boolean linear) {
+        this.root = root;
+        this.width = width;
+        this.linear = linear;
+    }
 
     public static DataflowPlan compile(Plan plan, Catalog catalog) {
-        return new DataflowPlan();
+        return new DataflowPlan(new NodeCompiler(catalog).compile(plan), plan.types().size(), PlanAnalysis.isLinear(plan));
     }
 
     public Dataflow start(Environment environment, Mode mode) {
-        throw SqlException.createUnsupported("plan execution");
+        return new RunningDataflow(root, width, new Execution(environment, mode == Mode.LIVE));
     }
 
-    /** Returns whether each output row is a function of one stored row. */
+    /** Returns whether each output row is a function of at most one stored row, so that advancing needs no other read. */
     public boolean isLinear() {
-        return false;
+        return linear;
     }
 
-    /** Returns a dataflow that can advance from {@code timestamp} without hydration. */
+    /**
+     * Returns a dataflow that advances from {@code timestamp} without hydration. Its errors are the signed change since
+     * then. The plan must be linear, or consist of linear plans and joins.
+     */
     public Dataflow resume(Environment environment, long timestamp) {
-        throw SqlException.createUnsupported("plan execution");
+        RunningDataflow dataflow = new RunningDataflow(root, width, new Execution(environment, true));
+        dataflow.resume(timestamp);
+        return dataflow;
     }
 
-    /** Returns the primary-key and index reads that hydration will certainly make. */
+    /** Returns the primary-key and index reads that hydration will certainly make, for prefetching. */
     public List<ReadSpec> getInitialReads(StatementContext context) {
-        return List.of();
+        List<ReadSpec> reads = new ArrayList<>(2);
+        root.collectInitialReads(context, reads);
+        return reads;
     }
 }

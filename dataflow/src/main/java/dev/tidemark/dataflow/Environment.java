@@ -23,4 +23,8 @@ public interface Environment {
 
     /** Returns a value that the sequence {@code sequenceId} has never returned before. */
     long allocateSequenceValue(int sequenceId);
+
+    default DataflowLimits getLimits() {
+        return DataflowLimits.DEFAULT;
+    }
 }

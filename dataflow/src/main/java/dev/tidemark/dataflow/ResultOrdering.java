@@ -1,15 +1,30 @@
 package dev.tidemark.dataflow;
 
-import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.operator.Cursors;
+import dev.tidemark.dataflow.sort.ExternalSort;
+import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.StatementPlan;
-
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 /** Turns the rows of a query's source into its result. */
 public final class ResultOrdering {
     private ResultOrdering() {}
 
-    /** Sorts {@code rows} and cuts them to the output width. */
+    /** Sorts {@code rows} when the first batch is requested, spilling if they are many, and cuts them to the output width. */
     public static UpdateCursor finish(UpdateCursor rows, StatementPlan.Query query) {
-        throw SqlException.createUnsupported("plan execution");
+        UpdateCursor sorted = query.order().isEmpty()
+                ? rows
+                : new ExternalSort(new RowOrder(query.order()), DataflowLimits.DEFAULT).sort(rows);
+        int width = query.outputWidth();
+        return Cursors.create(() -> cutRows(sorted.next(), width), sorted::close);
+    }
+
+    private static @Nullable List<Update> cutRows(@Nullable List<Update> batch, int width) {
+        if (batch == null || batch.isEmpty() || batch.getFirst().row().getWidth() == width) {
+            return batch;
+        }
+        return batch.stream().map(update -> new Update(update.row().slice(0, width), update.diff())).toList();
     }
 }

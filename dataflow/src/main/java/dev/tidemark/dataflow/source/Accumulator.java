@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.source;
 
+
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * is NULL. Keys are compared by representation, so {@code 1.0} and {@code 1.00} yield separate additive rows.
  */
 public final class Accumulator {
+    private static final Pattern QUOTED_TEXT = Pattern.compile("(?s)\".*\"");
+    private static final int MAX_BUFFERED_GROUP_COUNT = 1 << 14;
+
     private final @Nullable Evaluator filter;
     private final Evaluator[] keys;
     private final Evaluator[] sums;
@@ -39,6 +44,35 @@ public final class Accumulator {
         sumValues = new Object[sums.length];
     }
 
+    /** Returns {@code error} without the input values in its texts, so that any number of rows yield few distinct errors. */
+    public static SqlError summarizeError(SqlError error) {
+        return SqlError.of(error.state(), QUOTED_TEXT.matcher(error.message()).replaceFirst("\"...\""));
+    }
+
+    /** Returns the additive rows of {@code input}, possibly several per key, in bounded memory. */
+    public UpdateCursor accumulate(UpdateCursor input) {
+        return new UpdateCursor() {
+            private boolean inputEnded;
+
+            @Override
+            public @Nullable List<Update> next() {
+                while (!inputEnded && groups.size() < MAX_BUFFERED_GROUP_COUNT) {
+                    List<Update> batch = input.next();
+                    inputEnded = batch == null;
+                    if (batch != null) {
+                        batch.forEach(update -> add(update.row(), update.diff()));
+                    }
+                }
+                return groups.isEmpty() ? null : Accumulator.this.drain();
+            }
+
+            @Override
+            public void close() {
+                input.close();
+            }
+        };
+    }
+
     /** Adds {@code diff} copies of the input row {@code row}. It never throws for bad data. */
     public void add(Row row, long diff) {
         rowError = null;
@@ -49,7 +83,7 @@ public final class Accumulator {
         evaluateAll(sums, row, sumValues);
         ExactSum[] group = getGroup();
         if (rowError != null) {
-            group[0].addError(rowError, diff);
+            group[0].addError(summarizeError(rowError), diff);
             return;
         }
         group[0].addInteger(diff);

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +40,6 @@ public final class ExactSum {
     private static final int MANTISSA_BITS = Double.PRECISION - 1;
     /** Every finite double is an integer multiple of 2 to this power. */
     private static final int UNIT_EXPONENT = Double.MIN_EXPONENT - MANTISSA_BITS;
-
-    private static final Pattern QUOTED_TEXT = Pattern.compile("(?s)\".*\"");
 
     private final ExactInteger total = new ExactInteger();
 
@@ -82,10 +79,9 @@ public final class ExactSum {
         }
     }
 
-    /** Counts {@code error}. Quoted input values are elided from its message, which bounds the number of components. */
+    /** Counts the state and the message of {@code error}. */
     void addError(SqlError error, long diff) {
-        String message = QUOTED_TEXT.matcher(error.message()).replaceFirst("\"...\"");
-        getComponent(Row.of(error.state().name(), message)).add(1, diff);
+        getComponent(Row.of(error.state().name(), error.message())).add(1, diff);
     }
 
     /** Passes each counted error and its signed count to {@code consumer}. */

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A stream of updates in batches, for one thread at a time. Closing it early abandons the rest. */
+/** A stream of updates in batches, for one thread at a time. Closing it early abandons the rest; closing it again has no effect. */
 public interface UpdateCursor extends AutoCloseable {
     /** Blocks for the next batch, which may be empty, and returns null after the last. The caller must not modify it. */
     @Nullable

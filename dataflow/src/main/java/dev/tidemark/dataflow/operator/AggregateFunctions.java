@@ -1,0 +1,101 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Interval;
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.ExactSum;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.SortKey;
+import dev.tidemark.sql.value.Numerics;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+/** The final step of each aggregate function. The methods throw {@link SqlException} for a result that is out of range. */
+final class AggregateFunctions {
+    private static final int DAYS_PER_MONTH = 30;
+
+    private AggregateFunctions() {}
+
+    /** Returns the sum or the average of {@code count} values. */
+    static @Nullable Object finishSum(AggregateCall call, ExactSum sum, long count) {
+        if (count == 0) {
+            return null;
+        }
+        boolean average = call.function().equals("avg");
+        try {
+            return switch (call.type().kind()) {
+                case NUMERIC -> average ? Numerics.divide(sum.toDecimal(), BigDecimal.valueOf(count)) : sum.toDecimal();
+                case FLOAT8 -> average ? sum.toDouble() / count : sum.toDouble();
+                case FLOAT4 -> roundToFloat(average ? sum.toDouble() / count : sum.toDouble());
+                case INTERVAL -> average ? divideInterval(sum.toInterval(), count) : sum.toInterval();
+                default -> sum.toLong();
+            };
+        } catch (ArithmeticException _) {
+            throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, call.type() + " out of range");
+        }
+    }
+
+    static @Nullable Object finishDistinct(AggregateCall call, ValueMultiset values) {
+        if (call.function().equals("count")) {
+            return values.getDistinctCount();
+        }
+        ExactSum sum = new ExactSum();
+        values.forEach(true, sum::add);
+        return finishSum(call, sum, values.getDistinctCount());
+    }
+
+    /** Returns {@code string_agg} or {@code array_agg}. Rows that the call's order does not separate sort by their values. */
+    static @Nullable Object finishCollection(AggregateCall call, ValueMultiset values) {
+        List<Row> inputs = new ArrayList<>();
+        values.forEach(call.distinct(), (value, count) -> {
+            if (count + inputs.size() > Limits.MAX_ROW_BYTES) {
+                throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, call.function() + " has too many input rows");
+            }
+            inputs.addAll(Collections.nCopies((int) count, (Row) value));
+        });
+        List<SortKey> order = new ArrayList<>();
+        for (AggregateCall.Ordering ordering : call.order()) {
+            order.add(new SortKey(call.arguments().size() + order.size(), ordering.descending(), ordering.nullsFirst()));
+        }
+        inputs.sort(new RowOrder(order));
+        if (call.function().equals("array_agg")) {
+            return inputs.isEmpty() ? null : Row.of(inputs.stream().map(input -> input.get(0)).toArray());
+        }
+        return joinStrings(inputs);
+    }
+
+    private static @Nullable String joinStrings(List<Row> valuesAndDelimiters) {
+        StringBuilder result = null;
+        for (Row input : valuesAndDelimiters) {
+            if (input.get(0) instanceof String value) {
+                result = result == null ? new StringBuilder() : result.append(Objects.toString(input.get(1), ""));
+                if (result.append(value).length() > Limits.MAX_MESSAGE_BYTES) {
+                    throw new SqlException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "result of string_agg exceeds " + Limits.MAX_MESSAGE_BYTES + " characters");
+                }
+            }
+        }
+        return result == null ? null : result.toString();
+    }
+
+    private static double roundToFloat(double value) {
+        if (Double.isFinite(value) && Float.isInfinite((float) value)) {
+            throw new ArithmeticException("sum of reals overflows");
+        }
+        return (float) value;
+    }
+
+    /** Carries the remainder of the months into days, and that of the days into microseconds. */
+    private static Interval divideInterval(Interval sum, long count) {
+        long days = sum.days() + sum.months() % count * DAYS_PER_MONTH;
+        double micros = (double) sum.micros() / count + (double) (days % count) / count * Interval.MICROS_PER_DAY;
+        return new Interval((int) (sum.months() / count), Math.toIntExact(days / count), Math.round(micros));
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+/** Rows that do not depend on any stored table, and therefore never change. */
+record ConstantNode(Function<Execution, UpdateCursor> opener) implements Node {
+    /** Runs {@code subtree}, which reads no table, without the state that advancing needs. */
+    static ConstantNode wrap(Node subtree) {
+        return new ConstantNode(execution ->
+                subtree.start(execution.isLive() ? execution.createChild(false) : execution).load(null, 0));
+    }
+
+    static ConstantNode compileValues(Plan.Values plan) {
+        List<Evaluator[]> rows = plan.rows().stream().map(ExpressionCompiler::compileAll).toList();
+        return new ConstantNode(execution -> {
+            List<Update> updates = new ArrayList<>(rows.size());
+            for (Evaluator[] row : rows) {
+                updates.add(new Update(evaluateRow(row, execution.getContext()), 1));
+            }
+            return UpdateCursor.of(updates);
+        });
+    }
+
+    static ConstantNode compileSystemScan(Plan.SystemScan plan) {
+        Evaluator[] arguments = ExpressionCompiler.compileAll(plan.arguments());
+        return new ConstantNode(execution -> {
+            Row values = Row.of(ExpressionCompiler.evaluateAll(arguments, Row.EMPTY, execution.getContext()));
+            return UpdateCursor.of(execution.getEnvironment().readSystemRelation(plan.name(), values).stream()
+                    .map(row -> new Update(row, 1))
+                    .toList());
+        });
+    }
+
+    private static Row evaluateRow(Evaluator[] evaluators, StatementContext context) {
+        try {
+            return Row.of(ExpressionCompiler.evaluateAll(evaluators, Row.EMPTY, context));
+        } catch (SqlException e) {
+            return ErrorRows.createPadded(Row.EMPTY, 0, evaluators.length, e.getError());
+        }
+    }
+
+    @Override
+    public Operator start(Execution execution) {
+        return new Operator() {
+            @Override
+            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+                return opener.apply(execution);
+            }
+
+            @Override
+            public UpdateCursor advance(long afterTimestamp, long timestamp) {
+                return Cursors.EMPTY;
+            }
+
+            @Override
+            public void resume() {}
+        };
+    }
+}

@@ -1,0 +1,142 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Multiset;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+/** Combinators of {@link UpdateCursor}s. A combined cursor closes the cursors that it was built from. */
+public final class Cursors {
+    /** The size at which a cursor that produces rows ends a batch. */
+    public static final int BATCH_SIZE = 2048;
+
+    public static final UpdateCursor EMPTY = create(() -> null, () -> {});
+
+    private Cursors() {}
+
+    public static UpdateCursor create(Supplier<@Nullable List<Update>> batches, Runnable onClose) {
+        return new UpdateCursor() {
+            @Override
+            public @Nullable List<Update> next() {
+                return batches.get();
+            }
+
+            @Override
+            public void close() {
+                onClose.run();
+            }
+        };
+    }
+
+    public static UpdateCursor fromIterator(Iterator<Update> updates) {
+        return create(
+                () -> {
+                    List<Update> batch = new ArrayList<>();
+                    while (batch.size() < BATCH_SIZE && updates.hasNext()) {
+                        batch.add(updates.next());
+                    }
+                    return batch.isEmpty() ? null : batch;
+                },
+                () -> {});
+    }
+
+    /** Returns what {@code mapper} adds to its list for each update. A batch ends early once it is full. */
+    public static UpdateCursor mapUpdates(
+            UpdateCursor input, Cancellation cancellation, BiConsumer<Update, List<Update>> mapper) {
+        return new UpdateCursor() {
+            private List<Update> batch = List.of();
+            private int position;
+
+            @Override
+            public @Nullable List<Update> next() {
+                if (position == batch.size()) {
+                    List<Update> nextBatch = input.next();
+                    if (nextBatch == null) {
+                        return null;
+                    }
+                    batch = nextBatch;
+                    position = 0;
+                }
+                List<Update> output = new ArrayList<>(Math.min(batch.size() - position, BATCH_SIZE));
+                while (position < batch.size() && output.size() < BATCH_SIZE) {
+                    cancellation.throwIfCancelled();
+                    mapper.accept(batch.get(position++), output);
+                }
+                return output;
+            }
+
+            @Override
+            public void close() {
+                input.close();
+            }
+        };
+    }
+
+    /** Returns the rows of each cursor that {@code cursors} supplies until it returns null. It is called when the last one ends. */
+    public static UpdateCursor flatten(Supplier<@Nullable UpdateCursor> cursors, Runnable onClose) {
+        return new UpdateCursor() {
+            private @Nullable UpdateCursor current = EMPTY;
+
+            @Override
+            public @Nullable List<Update> next() {
+                while (current != null) {
+                    List<Update> batch = current.next();
+                    if (batch != null) {
+                        return batch;
+                    }
+                    current.close();
+                    current = EMPTY;
+                    current = cursors.get();
+                }
+                return null;
+            }
+
+            @Override
+            public void close() {
+                if (current != null) {
+                    current.close();
+                    current = null;
+                }
+                onClose.run();
+            }
+        };
+    }
+
+    public static UpdateCursor concatenate(List<UpdateCursor> cursors) {
+        Deque<UpdateCursor> remaining = new ArrayDeque<>(cursors);
+        return flatten(remaining::poll, () -> remaining.forEach(UpdateCursor::close));
+    }
+
+    /** Calls {@code opener}, which may block and which consumes {@code input}, when the first batch is requested. */
+    public static UpdateCursor defer(UpdateCursor input, Supplier<UpdateCursor> opener) {
+        Iterator<Supplier<UpdateCursor>> pending = List.of(opener).iterator();
+        return flatten(() -> pending.hasNext() ? pending.next().get() : null, input::close);
+    }
+
+    /** Returns {@code cursor}, and runs {@code onClose} after closing it. */
+    public static UpdateCursor withCloseAction(UpdateCursor cursor, Runnable onClose) {
+        return create(cursor::next, () -> {
+            cursor.close();
+            onClose.run();
+        });
+    }
+
+    /** Returns the net effect of {@code updates}: retractions first, and otherwise in order of first occurrence. */
+    public static List<Update> consolidate(List<Update> updates) {
+        Multiset<Row> rows = new Multiset<>();
+        updates.forEach(update -> rows.add(update.row(), update.diff()));
+        List<Update> result = new ArrayList<>(rows.getDistinctCount());
+        rows.forEach((row, diff) -> result.add(new Update(row, diff)));
+        result.sort(Comparator.comparing(update -> update.diff() > 0));
+        return result;
+    }
+}

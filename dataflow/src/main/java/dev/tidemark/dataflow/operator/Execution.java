@@ -1,0 +1,115 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+/**
+ * What the operators of one dataflow, or of one part of it with a shorter life, share: the environment and a memory
+ * account. Closing it releases all memory that they reserved. Used by one thread at a time.
+ */
+public final class Execution implements AutoCloseable {
+    /** Memory moves between the root account and the pool in multiples of this, so small statements never touch the pool. */
+    private static final long POOL_GRANULARITY_BYTES = 1 << 18;
+
+    private final Environment environment;
+    private final StatementContext context;
+    private final boolean live;
+    private final @Nullable Execution parent;
+    private long reservedBytes;
+    private long pooledBytes;
+
+    public Execution(Environment environment, boolean live) {
+        this(environment, live, null);
+    }
+
+    private Execution(Environment environment, boolean live, @Nullable Execution parent) {
+        this.environment = environment;
+        this.context = environment.getContext();
+        this.live = live;
+        this.parent = parent;
+    }
+
+    /** Returns an execution whose memory counts toward this one until it is closed. */
+    Execution createChild(boolean childLive) {
+        return new Execution(environment, childLive, this);
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    StatementContext getContext() {
+        return context;
+    }
+
+    DataflowLimits getLimits() {
+        return environment.getLimits();
+    }
+
+    /** Returns whether operators must keep the state that {@link Operator#advance} needs. */
+    public boolean isLive() {
+        return live;
+    }
+
+    /** Like {@link Cursors#mapUpdates}, and checks for cancellation before each update. */
+    UpdateCursor mapUpdates(UpdateCursor input, BiConsumer<Update, List<Update>> mapper) {
+        return Cursors.mapUpdates(input, environment.getCancellation(), mapper);
+    }
+
+    /** Accounts for {@code byteCount} more bytes, or fewer if it is negative, and throws 53200 past a limit. */
+    void reserve(long byteCount) {
+        reservedBytes += byteCount;
+        if (parent != null) {
+            parent.reserve(byteCount);
+        } else if (Math.abs(reservedBytes - pooledBytes) >= POOL_GRANULARITY_BYTES) {
+            synchronizeWithPool();
+        }
+    }
+
+    private void synchronizeWithPool() {
+        DataflowLimits limits = getLimits();
+        if (reservedBytes < pooledBytes) {
+            limits.memoryPool().release(pooledBytes - reservedBytes);
+        } else if (reservedBytes <= limits.maxStatementBytes()) {
+            limits.memoryPool().acquire(reservedBytes - pooledBytes);
+        } else {
+            throw SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
+                    .withDetail("The statement needs more than " + (limits.maxStatementBytes() >> 20) + " MiB.")
+                    .withHint("Index the join columns, or select fewer rows or groups.")
+                    .toException();
+        }
+        pooledBytes = reservedBytes;
+    }
+
+    /** Returns the approximate heap size of a decoded row and its entry in a collection. */
+    public static long estimateBytes(Row row) {
+        return 160 + 4L * row.getEncoded().length;
+    }
+
+    @Override
+    public void close() {
+        if (parent != null) {
+            parent.releaseQuietly(reservedBytes);
+        } else if (pooledBytes != 0) {
+            getLimits().memoryPool().release(pooledBytes);
+        }
+        reservedBytes = 0;
+        pooledBytes = 0;
+    }
+
+    /** Leaves the pool to the next reservation, so that closing never throws. */
+    private void releaseQuietly(long byteCount) {
+        reservedBytes -= byteCount;
+        if (parent != null) {
+            parent.releaseQuietly(byteCount);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.function.SetFunction;
+import dev.tidemark.sql.function.SetFunctions;
+import dev.tidemark.sql.plan.Plan;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+
+/** Appends the rows of a set-returning function to each input row. They are generated on demand. */
+final class FlatMapNode extends LinearNode {
+    private final SetFunction function;
+    private final Evaluator[] arguments;
+    private final boolean withOrdinality;
+    private final int inputWidth;
+    private final int width;
+
+    FlatMapNode(Node input, Plan.FlatMap plan) {
+        super(input);
+        function = SetFunctions.getFunction(plan.function());
+        arguments = ExpressionCompiler.compileAll(plan.arguments());
+        withOrdinality = plan.withOrdinality();
+        inputWidth = plan.input().types().size();
+        width = plan.types().size();
+    }
+
+    @Override
+    UpdateCursor transform(UpdateCursor updates, Execution execution) {
+        return Cursors.flatten(
+                () -> {
+                    List<Update> batch = updates.next();
+                    return batch == null
+                            ? null
+                            : Cursors.fromIterator(Iterators.concat(
+                                    Iterators.transform(batch.iterator(), update -> expandRow(update, execution))));
+                },
+                updates::close);
+    }
+
+    private Iterator<Update> expandRow(Update update, Execution execution) {
+        Row row = update.row();
+        if (ErrorRows.isError(row, inputWidth)) {
+            return List.of(new Update(ErrorRows.widen(row, width), update.diff())).iterator();
+        }
+        Cancellation cancellation = execution.getEnvironment().getCancellation();
+        return new AbstractIterator<>() {
+            private @Nullable Iterator<Row> generated;
+            private long position;
+
+            @Override
+            protected @Nullable Update computeNext() {
+                cancellation.throwIfCancelled();
+                try {
+                    if (generated == null) {
+                        generated = function.generateRows(
+                                Row.of(ExpressionCompiler.evaluateAll(arguments, row, execution.getContext())));
+                    }
+                    if (!generated.hasNext()) {
+                        return endOfData();
+                    }
+                    Row output = inputWidth == 0 ? generated.next() : row.concat(generated.next());
+                    return new Update(withOrdinality ? output.concat(Row.of(++position)) : output, update.diff());
+                } catch (SqlException e) {
+                    generated = Collections.emptyIterator();
+                    return new Update(ErrorRows.createPadded(row, inputWidth, width, e.getError()), update.diff());
+                }
+            }
+        };
+    }
+}

@@ -1,0 +1,174 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.Values;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/**
+ * The row-level rules of one join. Any thread may use it.
+ *
+ * <p>A left error row is output once and matches nothing. A right error row, or a failing residual, yields an error row
+ * for each left row that it may have matched, and does not count as a match.
+ */
+final class JoinMatcher {
+    private final Plan.JoinKind kind;
+    private final JoinKeys leftKeys;
+    private final JoinKeys rightKeys;
+    private final @Nullable Evaluator residual;
+    private final boolean outputsPairs;
+    private final Row nullPadding;
+
+    JoinMatcher(Plan.Join join) {
+        kind = join.kind();
+        List<Boolean> nullsMatch = join.keys().stream().map(Plan.JoinKey::nullsMatch).toList();
+        leftKeys = new JoinKeys(
+                join.keys().stream().map(Plan.JoinKey::leftColumn).toList(), nullsMatch, join.left().types().size());
+        rightKeys = new JoinKeys(
+                join.keys().stream().map(Plan.JoinKey::rightColumn).toList(), nullsMatch, join.right().types().size());
+        residual = join.residual() == null ? null : ExpressionCompiler.compile(join.residual());
+        outputsPairs = kind == Plan.JoinKind.INNER || kind == Plan.JoinKind.LEFT;
+        nullPadding = Row.of(new Object[rightKeys.rowWidth()]);
+    }
+
+    JoinKeys getLeftKeys() {
+        return leftKeys;
+    }
+
+    JoinKeys getRightKeys() {
+        return rightKeys;
+    }
+
+    /** Returns whether the output depends on the presence of matches, and so is not linear in the right input. */
+    boolean testsExistence() {
+        return kind != Plan.JoinKind.INNER;
+    }
+
+    RowIndex createRightIndex(Execution execution) {
+        boolean countsOnly = !outputsPairs && residual == null;
+        return new RowIndex(rightKeys, countsOnly ? RowIndex.Storage.COUNTED : RowIndex.Storage.DECODED, execution);
+    }
+
+    /** Returns the key of a left row, or null if it can match nothing. */
+    @Nullable
+    Bytes encodeLeftKey(Row row) {
+        return leftKeys.isError(row) ? null : leftKeys.encodeKey(row);
+    }
+
+    /** Adds the output for the update {@code left}, whose key is {@code key}. */
+    void joinRow(Update left, @Nullable Bytes key, RowIndex right, StatementContext context, List<Update> output) {
+        if (leftKeys.isError(left.row())) {
+            int width = leftKeys.rowWidth() + (outputsPairs ? rightKeys.rowWidth() : 0);
+            output.add(new Update(ErrorRows.widen(left.row(), width), left.diff()));
+            return;
+        }
+        boolean matched = key != null && joinPairs(left, key, right, context, output) > 0;
+        if (testsExistence() && matched == (kind == Plan.JoinKind.SEMI)) {
+            addExistenceRow(left.row(), left.diff(), output);
+        }
+    }
+
+    /**
+     * Adds the change of the output for the unchanged row {@code left}.
+     *
+     * @param changes holds all changes of the keys that it has, unless the join is an inner join
+     * @param current the right rows after the changes; unused by an inner join
+     */
+    void joinRightChanges(Update left, RowIndex changes, RowIndex current, StatementContext context, List<Update> output) {
+        Bytes key = encodeLeftKey(left.row());
+        if (key == null) {
+            return;
+        }
+        long matchChange = joinPairs(left, key, changes, context, output);
+        if (matchChange == 0 || !testsExistence()) {
+            return;
+        }
+        long matchCount = countMatches(left.row(), current.getBucket(key), Math.max(matchChange, 0) + 1, context);
+        if (matchCount == 0 || matchCount == matchChange) {
+            boolean appears = (matchCount > 0) == (kind == Plan.JoinKind.SEMI);
+            addExistenceRow(left.row(), appears ? left.diff() : -left.diff(), output);
+        }
+    }
+
+    /** Returns false if the changes of one key certainly leave the output as it is, so that no left row is needed. */
+    boolean mayAffectOutput(RowBucket changes, RowBucket current) {
+        long countChange = changes.getUnlistedCount();
+        return !changes.getEntries().isEmpty()
+                || (countChange != 0 && (current.getUnlistedCount() == 0 || current.getUnlistedCount() == countChange));
+    }
+
+    private void addExistenceRow(Row left, long diff, List<Update> output) {
+        output.add(new Update(outputsPairs ? left.concat(nullPadding) : left, diff));
+    }
+
+    /** Adds the joined rows and the errors of all pairs, and returns the signed number of matches. */
+    private long joinPairs(Update left, Bytes key, RowIndex index, StatementContext context, List<Update> output) {
+        RowBucket bucket = index.getBucket(key);
+        long matchCount = bucket.getUnlistedCount();
+        for (Update right : bucket.getEntries()) {
+            if (rightKeys.isError(right.row())) {
+                addError(left, right, ErrorRows.getError(right.row()), output);
+                continue;
+            }
+            Row pair = left.row().concat(right.row());
+            try {
+                if (residual == null || residual.isTrue(pair, context)) {
+                    matchCount += right.diff();
+                    if (outputsPairs) {
+                        output.add(new Update(pair, Math.multiplyExact(left.diff(), right.diff())));
+                    }
+                }
+            } catch (SqlException e) {
+                addError(left, right, e.getError(), output);
+            }
+        }
+        for (Update right : index.getBucket(JoinKeys.UNKNOWN_KEY).getEntries()) {
+            if (haveEqualKnownKeys(left.row(), right.row())) {
+                addError(left, right, ErrorRows.getError(right.row()), output);
+            }
+        }
+        return matchCount;
+    }
+
+    private void addError(Update left, Update right, SqlError error, List<Update> output) {
+        Row columns = outputsPairs ? left.row().concat(right.row().slice(0, rightKeys.rowWidth())) : left.row();
+        output.add(new Update(ErrorRows.create(columns, error), Math.multiplyExact(left.diff(), right.diff())));
+    }
+
+    private boolean haveEqualKnownKeys(Row left, Row right) {
+        for (int index = 0; index < leftKeys.columns().size(); index++) {
+            Object value = right.get(rightKeys.columns().get(index));
+            if (!ErrorRows.UNKNOWN.equals(value) && Values.compare(left.get(leftKeys.columns().get(index)), value) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Counts the matches of {@code left}, and may stop once it has found {@code sufficientCount}. */
+    private long countMatches(Row left, RowBucket bucket, long sufficientCount, StatementContext context) {
+        long matchCount = bucket.getUnlistedCount();
+        for (Update right : bucket.getEntries()) {
+            if (matchCount >= sufficientCount) {
+                break;
+            }
+            matchCount += isMatch(left, right.row(), context) ? right.diff() : 0;
+        }
+        return matchCount;
+    }
+
+    private boolean isMatch(Row left, Row right, StatementContext context) {
+        try {
+            return !rightKeys.isError(right) && (residual == null || residual.isTrue(left.concat(right), context));
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,274 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+
+/**
+ * Streams left rows past the right rows that they need.
+ *
+ * <p>The change of a join is (old left) join (right changes) plus (left changes) join (new right). The second term is the
+ * same as a load. The first finds the old left rows in memory or, once they are too many, by a look-up at the old
+ * timestamp.
+ */
+final class JoinOperator implements Operator {
+    /** The most batches of left rows whose right rows are read at the same time. */
+    private static final int MAX_OPEN_PROBES = 8;
+
+    /** The number of changed right keys whose left rows are read together. */
+    private static final int KEYS_PER_SLICE = 4 * Cursors.BATCH_SIZE;
+
+    private final JoinNode node;
+    private final JoinMatcher matcher;
+    private final Execution execution;
+    private final Operator left;
+    private final JoinRightState right;
+
+    /** The left rows, or null if they are looked up or never needed. */
+    private @Nullable RowIndex leftRows;
+
+    /** Whether the left input is tracked whole. A look-up would also return rows whose keys the parent never loaded. */
+    private boolean mayDropLeftRows;
+
+    JoinOperator(JoinNode node, Execution execution) {
+        this.node = node;
+        this.matcher = node.matcher();
+        this.execution = execution;
+        this.left = node.left().start(execution);
+        this.right = new JoinRightState(node.right(), matcher, execution);
+        if (execution.isLive() && !node.rightConstant()) {
+            leftRows = new RowIndex(matcher.getLeftKeys(), RowIndex.Storage.ENCODED, execution);
+        }
+    }
+
+    @Override
+    public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+        mayDropLeftRows = keys == null;
+        ProbeQueue probes = new ProbeQueue(left.load(keys, timestamp), timestamp);
+        if (node.opensRightEarly() && keys == null) {
+            probes.pending.add(new Probe(List.of(), List.of(), right.requestAllRows(timestamp)));
+        }
+        return probes.openOutput();
+    }
+
+    @Override
+    public void resume() {
+        left.resume();
+        leftRows = null;
+        right.switchToLookups();
+    }
+
+    @Override
+    public UpdateCursor advance(long afterTimestamp, long timestamp) {
+        ChangeSlices slices = new ChangeSlices(right.openChanges(afterTimestamp, timestamp), afterTimestamp, timestamp);
+        return Cursors.concatenate(List.of(
+                Cursors.flatten(slices::joinNextSlice, slices::close),
+                new ProbeQueue(left.advance(afterTimestamp, timestamp), timestamp).openOutput()));
+    }
+
+    private void keepLeftRow(Bytes key, Update update) {
+        if (leftRows == null) {
+            return;
+        }
+        leftRows.add(key, update);
+        if (mayDropLeftRows
+                && leftRows.getEntryCount() > execution.getLimits().maxJoinRowCount()
+                && node.leftLookup().get().indexed()) {
+            leftRows.close();
+            leftRows = null;
+        }
+    }
+
+    /** Left updates, their keys, and the read of their right rows. */
+    private record Probe(List<Update> updates, List<@Nullable Bytes> keys, JoinRightState.Request request) {}
+
+    /** Joins left updates in order, and reads the right rows of later batches meanwhile. */
+    private final class ProbeQueue {
+        private final UpdateCursor input;
+        private final long timestamp;
+        private final Deque<Probe> pending = new ArrayDeque<>(2);
+        private Iterator<List<Update>> batches = Collections.emptyIterator();
+        private boolean inputEnded;
+
+        /** Grows from 1, so that a LIMIT above the join does not pay for much read-ahead. */
+        private int openProbeLimit = 1;
+
+        ProbeQueue(UpdateCursor input, long timestamp) {
+            this.input = input;
+            this.timestamp = timestamp;
+        }
+
+        UpdateCursor openOutput() {
+            return Cursors.flatten(this::joinNextProbe, () -> {
+                input.close();
+                pending.forEach(probe -> probe.request().close());
+            });
+        }
+
+        private @Nullable UpdateCursor joinNextProbe() {
+            fillQueue();
+            Probe probe = pending.poll();
+            if (probe == null) {
+                return null;
+            }
+            openProbeLimit = Math.min(MAX_OPEN_PROBES, openProbeLimit + 1);
+            RowIndex matches = probe.request().awaitRows();
+            Iterator<@Nullable Bytes> keys = probe.keys().iterator();
+            UpdateCursor output = execution.mapUpdates(UpdateCursor.of(probe.updates()), (update, rows) -> {
+                Bytes key = keys.next();
+                if (key != null) {
+                    keepLeftRow(key, update);
+                }
+                matcher.joinRow(update, key, matches, execution.getContext(), rows);
+            });
+            return Cursors.withCloseAction(output, probe.request()::close);
+        }
+
+        private void fillQueue() {
+            while (pending.size() < openProbeLimit && hasNextBatch()) {
+                if (right.isOverLimit()) {
+                    if (!pending.isEmpty()) {
+                        return;
+                    }
+                    right.changeStrategy(timestamp);
+                }
+                pending.add(startProbe(batches.next()));
+            }
+        }
+
+        private boolean hasNextBatch() {
+            while (!batches.hasNext() && !inputEnded) {
+                List<Update> batch = input.next();
+                inputEnded = batch == null;
+                if (batch != null) {
+                    batches = Lists.partition(batch, Cursors.BATCH_SIZE).iterator();
+                }
+            }
+            return batches.hasNext();
+        }
+
+        private Probe startProbe(List<Update> updates) {
+            List<@Nullable Bytes> keys = new ArrayList<>(updates.size());
+            List<Row> matchable = new ArrayList<>(updates.size());
+            for (Update update : updates) {
+                Bytes key = matcher.encodeLeftKey(update.row());
+                keys.add(key);
+                if (key != null) {
+                    matchable.add(update.row());
+                }
+            }
+            return new Probe(updates, keys, right.requestMatches(matchable, timestamp));
+        }
+    }
+
+    /** Changes of the right input, with one sample row for each key. */
+    private record Slice(RowIndex changes, Map<Bytes, Row> samples) {}
+
+    /**
+     * Splits the right changes into slices and joins each with the old left rows. An inner join streams them. The other
+     * kinds need all changes of a key together, so they read the changes first.
+     */
+    private final class ChangeSlices {
+        private final UpdateCursor input;
+        private final long afterTimestamp;
+        private final long timestamp;
+        private final Deque<Slice> slices = new ArrayDeque<>(1);
+        private boolean inputEnded;
+
+        ChangeSlices(UpdateCursor input, long afterTimestamp, long timestamp) {
+            this.input = input;
+            this.afterTimestamp = afterTimestamp;
+            this.timestamp = timestamp;
+        }
+
+        @Nullable
+        UpdateCursor joinNextSlice() {
+            if (slices.isEmpty()) {
+                readSlices();
+            }
+            Slice slice = slices.poll();
+            if (slice == null) {
+                return null;
+            }
+            boolean hasUnknownKey = slice.samples().remove(JoinKeys.UNKNOWN_KEY) != null;
+            JoinRightState.Request request = right.requestCurrentRows(List.copyOf(slice.samples().values()), timestamp);
+            RowIndex current = request.awaitRows();
+            slice.samples()
+                    .keySet()
+                    .removeIf(key -> !matcher.mayAffectOutput(slice.changes().getBucket(key), current.getBucket(key)));
+            UpdateCursor output = execution.mapUpdates(
+                    hasUnknownKey ? openAllLeftRows() : openLeftRows(slice.samples()),
+                    (update, rows) ->
+                            matcher.joinRightChanges(update, slice.changes(), current, execution.getContext(), rows));
+            return Cursors.withCloseAction(output, () -> {
+                request.close();
+                slice.changes().close();
+            });
+        }
+
+        private void readSlices() {
+            Map<Bytes, Slice> slicesByKey = new HashMap<>();
+            long updateCount = 0;
+            while (!inputEnded && (matcher.testsExistence() || slices.isEmpty() || updateCount < KEYS_PER_SLICE)) {
+                List<Update> batch = input.next();
+                inputEnded = batch == null;
+                for (Update update : batch == null ? List.<Update>of() : batch) {
+                    Bytes key = matcher.getRightKeys().encodeKey(update.row());
+                    if (key != null) {
+                        Slice slice = slicesByKey.computeIfAbsent(key, _ -> getOpenSlice());
+                        slice.changes().add(key, update);
+                        slice.samples().putIfAbsent(key, update.row());
+                        right.applyChange(key, update);
+                        updateCount++;
+                    }
+                }
+            }
+        }
+
+        private Slice getOpenSlice() {
+            if (slices.isEmpty() || slices.getLast().samples().size() >= KEYS_PER_SLICE) {
+                slices.add(new Slice(matcher.createRightIndex(execution), new HashMap<>()));
+            }
+            return slices.getLast();
+        }
+
+        private UpdateCursor openLeftRows(Map<Bytes, Row> samples) {
+            if (leftRows != null) {
+                return openBuckets(Iterators.transform(samples.keySet().iterator(), leftRows::getBucket));
+            }
+            return samples.isEmpty()
+                    ? Cursors.EMPTY
+                    : node.leftLookup()
+                            .get()
+                            .lookUpRows(List.copyOf(samples.values()), matcher.getRightKeys(), afterTimestamp, execution);
+        }
+
+        private UpdateCursor openAllLeftRows() {
+            return leftRows == null
+                    ? node.leftLookup().get().evaluate(null, afterTimestamp, execution)
+                    : openBuckets(leftRows.getBuckets().iterator());
+        }
+
+        private UpdateCursor openBuckets(Iterator<RowBucket> buckets) {
+            return Cursors.fromIterator(
+                    Iterators.concat(Iterators.transform(buckets, bucket -> bucket.getEntries().iterator())));
+        }
+
+        void close() {
+            input.close();
+            slices.forEach(slice -> slice.changes().close());
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+/**
+ * Provides the right rows that batches of left rows need.
+ *
+ * <p>It starts by loading only the keys of the left rows, which keeps the read set narrow. After too many keys it loads
+ * the whole input if that is small. Otherwise it stops keeping rows, and looks them up for each batch.
+ */
+final class JoinRightState {
+    private static final int KEY_BYTES = 120;
+
+    /** With few keys, look-ups would read the same rows again for every batch, however many those are. */
+    private static final int MIN_LOOKUP_KEY_COUNT = 4 * Cursors.BATCH_SIZE;
+
+    private enum Strategy {
+        LOAD_KEYS,
+        LOAD_ALL,
+        LOOK_UP
+    }
+
+    /** Right rows that are being read into {@code index}. */
+    record Request(UpdateCursor rows, RowIndex index, boolean temporary) implements AutoCloseable {
+        RowIndex awaitRows() {
+            rows.drain(index::add);
+            return index;
+        }
+
+        @Override
+        public void close() {
+            rows.close();
+            if (temporary) {
+                index.close();
+            }
+        }
+    }
+
+    private final JoinInput input;
+    private final JoinMatcher matcher;
+    private final Execution execution;
+    private Strategy strategy;
+    private Execution operatorExecution;
+    private Operator operator;
+    private RowIndex index;
+    private Set<Bytes> loadedKeys = new HashSet<>();
+    private boolean loadedAll;
+
+    JoinRightState(JoinInput input, JoinMatcher matcher, Execution execution) {
+        this.input = input;
+        this.matcher = matcher;
+        this.execution = execution;
+        strategy = input.keyPositions().isEmpty() ? Strategy.LOAD_ALL : Strategy.LOAD_KEYS;
+        operatorExecution = execution.createChild(execution.isLive());
+        operator = input.node().start(operatorExecution);
+        index = matcher.createRightIndex(operatorExecution);
+    }
+
+    /** Starts to read the right rows for {@code leftRows}. Requests must be awaited in order. */
+    Request requestMatches(List<Row> leftRows, long timestamp) {
+        if (leftRows.isEmpty()) {
+            return new Request(Cursors.EMPTY, index, false);
+        }
+        return switch (strategy) {
+            case LOAD_ALL -> requestAllRows(timestamp);
+            case LOOK_UP -> lookUpRows(leftRows, matcher.getLeftKeys(), timestamp);
+            case LOAD_KEYS -> {
+                List<Row> keys = input.collectNewKeys(leftRows, matcher.getLeftKeys(), loadedKeys);
+                operatorExecution.reserve((long) KEY_BYTES * keys.size());
+                yield new Request(keys.isEmpty() ? Cursors.EMPTY : operator.load(keys, timestamp), index, false);
+            }
+        };
+    }
+
+    Request requestAllRows(long timestamp) {
+        UpdateCursor rows = loadedAll ? Cursors.EMPTY : operator.load(null, timestamp);
+        loadedAll = true;
+        return new Request(rows, index, false);
+    }
+
+    /** Returns the current rows with the keys of {@code changedRows}, whose changes were applied. */
+    Request requestCurrentRows(List<Row> changedRows, long timestamp) {
+        return strategy == Strategy.LOOK_UP && matcher.testsExistence()
+                ? lookUpRows(changedRows, matcher.getRightKeys(), timestamp)
+                : new Request(Cursors.EMPTY, index, false);
+    }
+
+    private Request lookUpRows(List<Row> probes, JoinKeys probeKeys, long timestamp) {
+        return new Request(
+                input.lookUpRows(probes, probeKeys, timestamp, execution), matcher.createRightIndex(execution), true);
+    }
+
+    UpdateCursor openChanges(long afterTimestamp, long timestamp) {
+        boolean tracksRows = strategy == Strategy.LOOK_UP || loadedAll || !loadedKeys.isEmpty();
+        return tracksRows ? operator.advance(afterTimestamp, timestamp) : Cursors.EMPTY;
+    }
+
+    void applyChange(Bytes key, Update update) {
+        if (strategy != Strategy.LOOK_UP) {
+            index.add(key, update);
+        }
+    }
+
+    /** Returns whether {@link #changeStrategy} is due. */
+    boolean isOverLimit() {
+        DataflowLimits limits = execution.getLimits();
+        return strategy == Strategy.LOAD_KEYS
+                && input.indexed()
+                && (input.resumable() || !execution.isLive())
+                && (loadedKeys.size() > limits.maxJoinKeyCount()
+                        || (index.getEntryCount() > limits.maxJoinRowCount() && loadedKeys.size() > MIN_LOOKUP_KEY_COUNT));
+    }
+
+    /** Stops tracking single keys. No request may be open. */
+    void changeStrategy(long timestamp) {
+        boolean mayBeSmall = input.resumable() && index.getEntryCount() <= execution.getLimits().maxJoinRowCount();
+        if (!(mayBeSmall && tryLoadAll(timestamp))) {
+            switchToLookups();
+        }
+    }
+
+    void switchToLookups() {
+        restartOperator(Strategy.LOOK_UP);
+        if (execution.isLive()) {
+            operator.resume();
+        }
+    }
+
+    private boolean tryLoadAll(long timestamp) {
+        restartOperator(Strategy.LOAD_ALL);
+        long remainingRowCount = execution.getLimits().maxJoinRowCount();
+        try (UpdateCursor rows = requestAllRows(timestamp).rows()) {
+            for (List<Update> batch = rows.next(); batch != null; batch = rows.next()) {
+                remainingRowCount -= batch.size();
+                if (remainingRowCount < 0) {
+                    return false;
+                }
+                batch.forEach(index::add);
+            }
+        }
+        return true;
+    }
+
+    private void restartOperator(Strategy newStrategy) {
+        operatorExecution.close();
+        strategy = newStrategy;
+        operatorExecution = execution.createChild(execution.isLive());
+        operator = input.node().start(operatorExecution);
+        index = matcher.createRightIndex(operatorExecution);
+        loadedKeys = Set.of();
+        loadedAll = false;
+    }
+}

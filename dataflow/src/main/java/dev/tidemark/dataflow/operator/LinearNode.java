@@ -1,0 +1,44 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/** A stateless operator: it transforms loaded rows and changes alike, one row at a time. */
+abstract class LinearNode implements Node {
+    private final Node input;
+
+    LinearNode(Node input) {
+        this.input = input;
+    }
+
+    abstract UpdateCursor transform(UpdateCursor updates, Execution execution);
+
+    @Override
+    public final Operator start(Execution execution) {
+        Operator source = input.start(execution);
+        return new Operator() {
+            @Override
+            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+                return transform(source.load(keys, timestamp), execution);
+            }
+
+            @Override
+            public UpdateCursor advance(long afterTimestamp, long timestamp) {
+                return transform(source.advance(afterTimestamp, timestamp), execution);
+            }
+
+            @Override
+            public void resume() {
+                source.resume();
+            }
+        };
+    }
+
+    @Override
+    public final void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
+        input.collectInitialReads(context, reads);
+    }
+}

@@ -1,0 +1,161 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.SqlType;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.SortKey;
+import dev.tidemark.sql.view.AggregateLayout;
+import dev.tidemark.sql.view.LinearPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import com.google.common.base.Suppliers;
+
+/** Chooses the operators for a plan. */
+public final class NodeCompiler {
+    private final Catalog catalog;
+    private final PlanAnalysis analysis;
+
+    public NodeCompiler(Catalog catalog) {
+        this.catalog = catalog;
+        this.analysis = new PlanAnalysis(catalog);
+    }
+
+    /** Returns a node that loads all rows of {@code plan}. */
+    public Node compile(Plan plan) {
+        return compile(plan, List.of(), false);
+    }
+
+    /**
+     * Compiles {@code plan} for loading by {@code keyColumns}, a result of {@link PlanAnalysis#findKeyColumns}.
+     *
+     * @param inConstant whether an ancestor reads no table
+     */
+    private Node compile(Plan plan, List<Integer> keyColumns, boolean inConstant) {
+        boolean startsConstant = !inConstant && PlanAnalysis.isConstant(plan);
+        Node node = compileOperator(plan, keyColumns, inConstant || startsConstant);
+        return startsConstant ? ConstantNode.wrap(node) : node;
+    }
+
+    private Node compileOperator(Plan plan, List<Integer> keyColumns, boolean constant) {
+        return switch (plan) {
+            case Plan.Values values -> ConstantNode.compileValues(values);
+            case Plan.Input _ -> new ConstantNode(execution -> execution.getEnvironment().openInput());
+            case Plan.SystemScan scan -> ConstantNode.compileSystemScan(scan);
+            case Plan.Scan scan -> compileScan(scan, keyColumns, access -> new ScanNode(access, null));
+            case Plan.Filter filter ->
+                new FilterNode(compileInput(plan, keyColumns, constant), filter.predicate(), plan.types().size());
+            case Plan.Project project ->
+                new ProjectNode(
+                        compileInput(plan, keyColumns, constant), project.expressions(), project.input().types().size());
+            case Plan.FlatMap flatMap -> new FlatMapNode(compileInput(plan, keyColumns, constant), flatMap);
+            case Plan.Ordinal ordinal ->
+                new OrdinalNode(
+                        compileInput(plan, keyColumns, constant), ordinal.sequenceId(), ordinal.input().types().size());
+            case Plan.Union union ->
+                new UnionNode(union.inputs().stream().map(input -> compile(input, keyColumns, constant)).toList());
+            case Plan.Join join -> compileJoin(join, keyColumns, constant);
+            case Plan.Aggregate aggregate -> compileAggregate(aggregate, keyColumns, constant);
+            case Plan.TopK topK -> compileTopK(topK, keyColumns, constant);
+        };
+    }
+
+    private Node compileInput(Plan plan, List<Integer> keyColumns, boolean constant) {
+        return compile(PlanAnalysis.getInputs(plan).getFirst(), mapToInput(plan, keyColumns), constant);
+    }
+
+    private static List<Integer> mapToInput(Plan plan, List<Integer> keyColumns) {
+        return keyColumns.stream().map(column -> PlanAnalysis.findInputColumn(plan, column)).toList();
+    }
+
+    private Node compileScan(Plan.Scan scan, List<Integer> keyColumns, Function<TableAccess, Node> reader) {
+        Expression filter = LinearPlan.collapse(scan).getFilter();
+        Node rows = reader.apply(new TableAccess(catalog.getTable(scan.tableId()), scan.access(), filter, keyColumns));
+        return filter == null ? rows : new FilterNode(rows, filter, scan.types().size());
+    }
+
+    private Node compileJoin(Plan.Join join, List<Integer> keyColumns, boolean constant) {
+        if (join.kind() == Plan.JoinKind.FULL) {
+            return compile(PlanRewrites.expandFullJoin(join), keyColumns, constant);
+        }
+        if (!keyColumns.isEmpty() && keyColumns.getFirst() >= join.left().types().size()) {
+            return compile(PlanRewrites.commuteInnerJoin(join), keyColumns, constant);
+        }
+        JoinInput right = compileJoinInput(join.right(), PlanAnalysis.listKeyColumns(join, false), constant);
+        return new JoinNode(
+                new JoinMatcher(join),
+                compile(join.left(), keyColumns, constant),
+                Suppliers.memoize(() -> compileJoinInput(join.left(), PlanAnalysis.listKeyColumns(join, true), constant)),
+                right,
+                right.keyPositions().isEmpty() && PlanAnalysis.isSelective(join.right()),
+                PlanAnalysis.isConstant(join.right()));
+    }
+
+    private JoinInput compileJoinInput(Plan plan, List<Integer> joinColumns, boolean constant) {
+        List<Integer> indexedColumns = analysis.findKeyColumns(plan, joinColumns, true);
+        boolean indexed = !indexedColumns.isEmpty();
+        List<Integer> keyColumns = indexed ? indexedColumns : analysis.findKeyColumns(plan, joinColumns, false);
+        return new JoinInput(
+                compile(plan, keyColumns, constant),
+                keyColumns.stream().map(joinColumns::indexOf).toList(),
+                indexed,
+                indexed && analysis.isResumable(plan));
+    }
+
+    private Node compileAggregate(Plan.Aggregate aggregate, List<Integer> keyColumns, boolean constant) {
+        AggregateLayout layout = AggregateLayout.of(aggregate);
+        LinearPlan input = LinearPlan.collapse(aggregate.input());
+        Node additiveRows;
+        if (input.source() instanceof Plan.Scan scan && !isPrimaryKeyScan(scan)) {
+            Plan split = PlanRewrites.splitExtremes(aggregate, input);
+            if (split != null) {
+                return compile(split, keyColumns, constant);
+            }
+            Expression filter = input.getFilter();
+            List<Expression> keys = input.substituteAll(layout.keys());
+            List<Integer> scanColumns = keyColumns.stream().map(keys::get).map(LinearPlan::findColumn).toList();
+            additiveRows = new ScanNode(
+                    new TableAccess(catalog.getTable(scan.tableId()), scan.access(), filter, scanColumns),
+                    new Accumulation(filter, keys, input.substituteAll(layout.sums())));
+            layout = new AggregateLayout(layout.groupWidth(), keys, layout.sums(), layout.outputs());
+        } else {
+            List<Expression> columns = new ArrayList<>(layout.keys());
+            columns.add(new Expression.Constant(1L, SqlType.INT8));
+            columns.addAll(layout.sums());
+            additiveRows = new ProjectNode(compileInput(aggregate, keyColumns, constant), columns, input.outputs().size());
+        }
+        return new ReduceNode(additiveRows, layout, layout.keys().size(), true);
+    }
+
+    private Node compileTopK(Plan.TopK topK, List<Integer> keyColumns, boolean constant) {
+        Plan pushed = PlanRewrites.pushTopKToScan(topK);
+        if (pushed != null) {
+            return compile(pushed, keyColumns, constant);
+        }
+        int width = topK.types().size();
+        RowWindow window = RowWindow.compile(topK);
+        boolean ungrouped = topK.groupColumns().isEmpty();
+        if (ungrouped && topK.input() instanceof Plan.Scan scan && !isPrimaryKeyScan(scan)) {
+            List<SortKey> order = RowOrder.appendColumns(topK.order(), catalog.getTable(scan.tableId()).primaryKey());
+            Node input = compileScan(scan, keyColumns, access -> new TopRowsNode(access, order, window));
+            return new TopKNode(input, width, List.of(), order, window, topK.order().isEmpty(), true);
+        }
+        return new TopKNode(
+                compileInput(topK, keyColumns, constant),
+                width,
+                topK.groupColumns(),
+                RowOrder.appendColumns(topK.order(), IntStream.range(0, width).boxed().toList()),
+                window,
+                ungrouped && topK.order().isEmpty(),
+                false);
+    }
+
+    /** Such a scan reads few rows, and reading them unreduced lets the sequencer re-evaluate the statement. */
+    private boolean isPrimaryKeyScan(Plan.Scan scan) {
+        return TableAccess.isPrimaryKeyAccess(catalog.getTable(scan.tableId()), scan.access());
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/**
+ * One execution of a {@link Node}.
+ *
+ * <p>Opening a cursor starts its reads and does not block. Several cursors of {@link #load} may be open at one timestamp,
+ * and are drained in the order of opening. A cursor of {@link #advance} is drained before the next call.
+ */
+public interface Operator {
+    /**
+     * Returns rows at {@code timestamp}, and tracks them from then on.
+     *
+     * @param keys values of the node's key columns, none of which was loaded before; or null, once, for all rows
+     */
+    UpdateCursor load(@Nullable List<Row> keys, long timestamp);
+
+    /** Returns the changes of the tracked rows. They need not be consolidated. */
+    UpdateCursor advance(long afterTimestamp, long timestamp);
+
+    /** Tracks all rows without loading them. Only operators that can work without state support it. */
+    default void resume() {
+        throw new IllegalStateException(getClass().getSimpleName() + " cannot advance without loading its rows");
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tidemark.dataflow.operator;
+
+import com.google.common.base.Verify;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+
+/** Appends a unique number to each occurrence of a row, and retracts the same number with it. */
+record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) implements Node {
+    private static final int ENTRY_BYTES = 80;
+
+    @Override
+    public Operator start(Execution execution) {
+        return new OrdinalOperator(execution);
+    }
+
+    @Override
+    public void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
+        input.collectInitialReads(context, reads);
+    }
+
+    /** The numbers of the occurrences of one row, newest first. */
+    private record Occurrence(long ordinal, @Nullable Occurrence previous) {}
+
+    private final class OrdinalOperator implements Operator {
+        private final Execution execution;
+        private final Operator source;
+        private final Map<Bytes, Occurrence> occurrences = new Object2ObjectOpenHashMap<>(0);
+        private long counter;
+
+        OrdinalOperator(Execution execution) {
+            this.execution = execution;
+            this.source = input.start(execution);
+        }
+
+        @Override
+        public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+            return execution.mapUpdates(source.load(keys, timestamp), this::numberRows);
+        }
+
+        @Override
+        public UpdateCursor advance(long afterTimestamp, long timestamp) {
+            UpdateCursor changes = source.advance(afterTimestamp, timestamp);
+            return Cursors.defer(changes, () -> {
+                List<Update> updates = new ArrayList<>();
+                try (Execution buffer = execution.createChild(false)) {
+                    changes.drain(update -> {
+                        buffer.reserve(Execution.estimateBytes(update.row()));
+                        updates.add(update);
+                    });
+                    return execution.mapUpdates(UpdateCursor.of(Cursors.consolidate(updates)), this::numberRows);
+                }
+            });
+        }
+
+        private void numberRows(Update update, List<Update> output) {
+            Row row = update.row();
+            if (ErrorRows.isError(row, inputWidth)) {
+                output.add(new Update(ErrorRows.widen(row, inputWidth + 1), update.diff()));
+                return;
+            }
+            int sign = Long.signum(update.diff());
+            for (long remaining = Math.abs(update.diff()); remaining > 0; remaining--) {
+                output.add(new Update(row.concat(Row.of(sign > 0 ? addOccurrence(row) : removeOccurrence(row))), sign));
+            }
+        }
+
+        private long addOccurrence(Row row) {
+            long ordinal = sequenceId == null ? ++counter : execution.getEnvironment().allocateSequenceValue(sequenceId);
+            if (execution.isLive()) {
+                execution.reserve(ENTRY_BYTES + row.getEncoded().length);
+                occurrences.compute(Bytes.wrap(row.getEncoded()), (_, previous) -> new Occurrence(ordinal, previous));
+            }
+            return ordinal;
+        }
+
+        private long removeOccurrence(Row row) {
+            Bytes key = Bytes.wrap(row.getEncoded());
+            Occurrence newest = Verify.verifyNotNull(occurrences.remove(key), "retraction of an absent row");
+            if (newest.previous() != null) {
+                occurrences.put(key, newest.previous());
+            }
+            execution.reserve(-ENTRY_BYTES - key.getLength());
+            return newest.ordinal();
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.view.LinearPlan;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+/** Static properties of plans that decide how they are executed. */
+public final class PlanAnalysis {
+    private final Catalog catalog;
+
+    public PlanAnalysis(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    static List<Plan> getInputs(Plan plan) {
+        return switch (plan) {
+            case Plan.Values _, Plan.Input _, Plan.Scan _, Plan.SystemScan _ -> List.of();
+            case Plan.Filter filter -> List.of(filter.input());
+            case Plan.Project project -> List.of(project.input());
+            case Plan.FlatMap flatMap -> List.of(flatMap.input());
+            case Plan.Join join -> List.of(join.left(), join.right());
+            case Plan.Aggregate aggregate -> List.of(aggregate.input());
+            case Plan.TopK topK -> List.of(topK.input());
+            case Plan.Union union -> union.inputs();
+            case Plan.Ordinal ordinal -> List.of(ordinal.input());
+        };
+    }
+
+    private static boolean containsNode(Plan plan, Predicate<Plan> predicate) {
+        return predicate.test(plan) || getInputs(plan).stream().anyMatch(input -> containsNode(input, predicate));
+    }
+
+    /** Returns whether {@code plan} reads no stored table. */
+    static boolean isConstant(Plan plan) {
+        return !containsNode(plan, Plan.Scan.class::isInstance);
+    }
+
+    /** Returns whether each output row is a function of at most one stored row. */
+    public static boolean isLinear(Plan plan) {
+        return switch (plan) {
+            case Plan.Scan _, Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Union _ ->
+                getInputs(plan).stream().allMatch(PlanAnalysis::isLinear);
+            default -> isConstant(plan);
+        };
+    }
+
+    /** Returns whether every scan of {@code plan} selects rows by equality, so that it is cheap to evaluate whole. */
+    static boolean isSelective(Plan plan) {
+        return !containsNode(plan, node -> node instanceof Plan.Scan scan && !(scan.access() instanceof AccessPath.Equal));
+    }
+
+    /** Returns whether two evaluations at one timestamp yield the same rows. */
+    private static boolean isRepeatable(Plan plan) {
+        return !containsNode(plan, node -> switch (node) {
+            case Plan.Ordinal _, Plan.Input _, Plan.SystemScan _ -> true;
+            case Plan.TopK topK -> topK.order().isEmpty() && topK.groupColumns().isEmpty();
+            default -> false;
+        });
+    }
+
+    /** Returns whether the changes of {@code plan} follow from those of its tables and from look-ups by index. */
+    boolean isResumable(Plan plan) {
+        return isLinear(plan)
+                || switch (plan) {
+                    case Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Union _ ->
+                        getInputs(plan).stream().allMatch(this::isResumable);
+                    case Plan.Join join ->
+                        join.kind() != Plan.JoinKind.FULL
+                                && isIndexed(join.left(), listKeyColumns(join, true))
+                                && isIndexed(join.right(), listKeyColumns(join, false))
+                                && isResumable(join.left())
+                                && isResumable(join.right());
+                    default -> false;
+                };
+    }
+
+    static List<Integer> listKeyColumns(Plan.Join join, boolean leftSide) {
+        return join.keys().stream().map(key -> leftSide ? key.leftColumn() : key.rightColumn()).toList();
+    }
+
+    /** Returns whether loading by some of {@code candidates} costs only what it returns, in every table that it reads. */
+    boolean isIndexed(Plan plan, List<Integer> candidates) {
+        return !findKeyColumns(plan, candidates, true).isEmpty();
+    }
+
+    /**
+     * Returns those of the output columns {@code candidates} by which {@code plan} can be loaded through an index.
+     *
+     * @param indexesEveryTable whether the other inputs of joins on the way must be reachable through indexes too
+     */
+    List<Integer> findKeyColumns(Plan plan, List<Integer> candidates, boolean indexesEveryTable) {
+        if (candidates.isEmpty()) {
+            return List.of();
+        }
+        return switch (plan) {
+            case Plan.Values _, Plan.Input _, Plan.SystemScan _, Plan.Ordinal _ -> List.of();
+            case Plan.Scan scan -> findScanKeyColumns(scan, candidates);
+            case Plan.Union union -> findUnionKeyColumns(union, candidates, indexesEveryTable);
+            case Plan.Join join -> findJoinKeyColumns(join, candidates, indexesEveryTable);
+            case Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Aggregate _, Plan.TopK _ ->
+                findMappedKeyColumns(
+                        getInputs(plan).getFirst(), candidates, column -> findInputColumn(plan, column), indexesEveryTable);
+        };
+    }
+
+    /** Returns the input column such that selecting on it is the same as selecting on the output {@code column}, or -1. */
+    static int findInputColumn(Plan plan, int column) {
+        return switch (plan) {
+            case Plan.Project project -> LinearPlan.findColumn(project.expressions().get(column));
+            case Plan.FlatMap flatMap -> column < flatMap.input().types().size() ? column : -1;
+            case Plan.Aggregate aggregate ->
+                column < aggregate.keys().size() ? LinearPlan.findColumn(aggregate.keys().get(column)) : -1;
+            case Plan.TopK topK -> topK.groupColumns().contains(column) ? column : -1;
+            default -> column;
+        };
+    }
+
+    private List<Integer> findMappedKeyColumns(
+            Plan input, List<Integer> candidates, UnaryOperator<Integer> mapping, boolean indexesEveryTable) {
+        List<Integer> mapped = candidates.stream().map(mapping).toList();
+        List<Integer> usable = mapped.stream().filter(column -> column >= 0).distinct().toList();
+        return findKeyColumns(input, usable, indexesEveryTable).stream()
+                .map(column -> candidates.get(mapped.indexOf(column)))
+                .toList();
+    }
+
+    private List<Integer> findScanKeyColumns(Plan.Scan scan, List<Integer> candidates) {
+        TableDefinition table = catalog.getTable(scan.tableId());
+        return TableAccess.isPrimaryKeyAccess(table, scan.access())
+                ? List.of()
+                : TableAccess.findIndexPrefix(table, scan.access(), candidates).stream()
+                        .filter(candidates::contains)
+                        .distinct()
+                        .toList();
+    }
+
+    private List<Integer> findUnionKeyColumns(Plan.Union union, List<Integer> candidates, boolean indexesEveryTable) {
+        List<Integer> columns = findKeyColumns(union.inputs().getFirst(), candidates, indexesEveryTable);
+        return union.inputs().stream()
+                        .skip(1)
+                        .allMatch(input -> findKeyColumns(input, columns, indexesEveryTable).size() == columns.size())
+                ? columns
+                : List.of();
+    }
+
+    /** Keys on the right columns of an inner join are loaded with its inputs swapped. */
+    private List<Integer> findJoinKeyColumns(Plan.Join join, List<Integer> candidates, boolean indexesEveryTable) {
+        if (join.kind() == Plan.JoinKind.FULL || !isRepeatable(join)) {
+            return List.of();
+        }
+        int leftWidth = join.left().types().size();
+        List<Integer> columns =
+                findMappedKeyColumns(join.left(), candidates, column -> column < leftWidth ? column : -1, indexesEveryTable);
+        boolean swapped = columns.isEmpty() && join.kind() == Plan.JoinKind.INNER;
+        if (swapped) {
+            columns = findMappedKeyColumns(join.right(), candidates, column -> column - leftWidth, indexesEveryTable);
+        }
+        // Swapping pays only if the other input is indexed; otherwise it would be read whole.
+        Plan other = swapped ? join.left() : join.right();
+        boolean needsIndex = (indexesEveryTable || swapped) && !columns.isEmpty() && !isConstant(other);
+        return needsIndex && !isIndexed(other, listKeyColumns(join, swapped)) ? List.of() : columns;
+    }
+}

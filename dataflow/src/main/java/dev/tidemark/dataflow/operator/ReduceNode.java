@@ -1,0 +1,78 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.view.AggregateLayout;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+/**
+ * Computes aggregates from additive rows, whether replicas, a materialized view or a projection produced them.
+ *
+ * @param keyWidth the number of key columns of the additive rows, which may exceed that of the layout
+ * @param monotonic whether a load yields any retractions before all insertions, so that min and max need not keep every value
+ */
+record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean monotonic) implements Node {
+    private static final int SUM_BYTES = 56;
+
+    @Override
+    public Operator start(Execution execution) {
+        return new ReduceOperator(execution);
+    }
+
+    @Override
+    public void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
+        input.collectInitialReads(context, reads);
+    }
+
+    private final class ReduceOperator extends GroupingOperator<AggregateGroup> {
+        private final int inputWidth = keyWidth + 1 + layout.sums().size();
+        private final AggregateGroup.Shape shape;
+
+        ReduceOperator(Execution execution) {
+            super(execution, input, IntStream.range(0, layout.groupWidth()).boxed().toList());
+            shape = AggregateGroup.Shape.of(layout, keyWidth, monotonic && !execution.isLive());
+        }
+
+        @Override
+        boolean hasImplicitGroup() {
+            return layout.groupWidth() == 0;
+        }
+
+        @Override
+        @Nullable
+        Row findUngroupedError(Row row) {
+            return ErrorRows.isError(row, inputWidth)
+                    ? ErrorRows.createPadded(row, layout.groupWidth(), layout.outputs().size(), ErrorRows.getError(row))
+                    : null;
+        }
+
+        @Override
+        AggregateGroup createGroup(Row firstRow, Execution memory) {
+            return new AggregateGroup(shape, firstRow.slice(0, layout.groupWidth()));
+        }
+
+        @Override
+        long estimateGroupBytes(Bytes key) {
+            return super.estimateGroupBytes(key) + (long) SUM_BYTES * inputWidth;
+        }
+
+        @Override
+        void addRow(AggregateGroup group, Row row, long diff, Execution memory) {
+            group.add(row, diff, memory);
+        }
+
+        @Override
+        boolean isEmpty(AggregateGroup group) {
+            return group.isEmpty();
+        }
+
+        @Override
+        List<Update> computeOutput(AggregateGroup group) {
+            return group.computeOutput();
+        }
+    }
+}

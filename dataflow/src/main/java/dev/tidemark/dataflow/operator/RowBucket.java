@@ -1,0 +1,64 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+
+/**
+ * The rows of a join input that have one key. Insertions only append; equal rows are merged once there is a retraction,
+ * so loading never hashes a row.
+ */
+final class RowBucket {
+    static final RowBucket EMPTY = new RowBucket();
+
+    private final List<Update> entries = new ArrayList<>(1);
+    private @Nullable Object2IntOpenHashMap<Row> positions;
+
+    /** The rows that a join needs only the number of. */
+    private long unlistedCount;
+
+    List<Update> getEntries() {
+        return entries;
+    }
+
+    long getUnlistedCount() {
+        return unlistedCount;
+    }
+
+    boolean isEmpty() {
+        return entries.isEmpty() && unlistedCount == 0;
+    }
+
+    void addUnlisted(long diff) {
+        unlistedCount += diff;
+    }
+
+    void add(Update update) {
+        if (positions == null && update.diff() < 0) {
+            List<Update> appended = List.copyOf(entries);
+            entries.clear();
+            positions = new Object2IntOpenHashMap<>(appended.size() + 1);
+            positions.defaultReturnValue(-1);
+            appended.forEach(this::add);
+        }
+        int position = positions == null ? -1 : positions.putIfAbsent(update.row(), entries.size());
+        if (positions == null || position < 0) {
+            entries.add(update);
+            return;
+        }
+        long count = entries.get(position).diff() + update.diff();
+        if (count != 0) {
+            entries.set(position, new Update(update.row(), count));
+            return;
+        }
+        positions.removeInt(update.row());
+        Update last = entries.removeLast();
+        if (position < entries.size()) {
+            entries.set(position, last);
+            positions.put(last.row(), position);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.AccessPath;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+/**
+ * Builds the {@link ReadSpec}s of one scan. Any thread may use it.
+ *
+ * <p>For a load by keys it uses the index prefix that consists of the key columns and of columns that the access path
+ * fixes.
+ */
+final class TableAccess {
+    private final TableDefinition table;
+    private final AccessPathEvaluator access;
+    private final List<Integer> equalityColumns;
+    private final @Nullable Expression filter;
+    private final List<Integer> keyColumns;
+    private final List<Integer> lookupColumns;
+
+    TableAccess(TableDefinition table, AccessPath path, @Nullable Expression filter, List<Integer> keyColumns) {
+        this.table = table;
+        this.access = new AccessPathEvaluator(path);
+        this.equalityColumns = AccessPathEvaluator.getEqualityColumns(path);
+        this.filter = filter;
+        this.keyColumns = keyColumns;
+        this.lookupColumns = keyColumns.isEmpty() ? List.of() : findIndexPrefix(table, path, keyColumns);
+    }
+
+    /** Returns whether {@code path} names complete primary keys, so that it selects few rows. */
+    static boolean isPrimaryKeyAccess(TableDefinition table, AccessPath path) {
+        return path instanceof AccessPath.Equal equal && equal.columns().equals(table.primaryKey());
+    }
+
+    /** Returns the columns of the primary key and of each index. */
+    static Stream<List<Integer>> listIndexes(TableDefinition table) {
+        return Stream.concat(Stream.of(table.primaryKey()), table.indexes().stream().map(TableDefinition.Index::columns));
+    }
+
+    /**
+     * Returns the best index prefix that has one of {@code candidates} that {@code path} does not fix: the complete
+     * primary key, or else the longest. It is empty if there is none.
+     */
+    static List<Integer> findIndexPrefix(TableDefinition table, AccessPath path, List<Integer> candidates) {
+        List<Integer> fixed = AccessPathEvaluator.getEqualityColumns(path);
+        return listIndexes(table)
+                .map(index -> index.stream()
+                        .takeWhile(column -> candidates.contains(column) || fixed.contains(column))
+                        .toList())
+                .filter(prefix -> !fixed.containsAll(prefix))
+                .max(Comparator.comparingInt(
+                        prefix -> prefix.equals(table.primaryKey()) ? Integer.MAX_VALUE : prefix.size()))
+                .orElse(List.of());
+    }
+
+    TableDefinition getTable() {
+        return table;
+    }
+
+    KeyCondition evaluateAccessPath(StatementContext context) {
+        return access.evaluate(context);
+    }
+
+    /** Returns the condition that selects the rows whose key columns equal one of {@code keys}. */
+    KeyCondition.Equal createLookup(List<Row> keys, StatementContext context) {
+        Set<Bytes> encodedKeys = HashSet.newHashSet(keys.size());
+        List<Integer> positions = lookupColumns.stream().map(keyColumns::indexOf).toList();
+        if (!positions.contains(-1)) {
+            keys.forEach(key -> encodedKeys.add(KeyCodec.encodeColumns(key, positions)));
+            return new KeyCondition.Equal(lookupColumns, encodedKeys);
+        }
+        List<List<Bytes>> values = new ArrayList<>();
+        for (int column : lookupColumns) {
+            values.add(
+                    keyColumns.contains(column)
+                            ? List.of()
+                            : access.evaluateCandidates(equalityColumns.indexOf(column), context));
+        }
+        for (Row key : keys) {
+            for (int index = 0; index < positions.size(); index++) {
+                if (positions.get(index) >= 0) {
+                    values.set(index, List.of(KeyCodec.encode(key.get(positions.get(index)))));
+                }
+            }
+            AccessPathEvaluator.addCombinations(values, encodedKeys);
+        }
+        return new KeyCondition.Equal(lookupColumns, encodedKeys);
+    }
+
+    /** A read of primary keys has no filter, so that the sequencer receives the rows that a concurrent write may make match. */
+    ReadSpec createSpec(KeyCondition condition, StatementContext context) {
+        boolean byPrimaryKey = condition instanceof KeyCondition.Equal equal && equal.columns().equals(table.primaryKey());
+        return new ReadSpec(
+                table.id(), condition, filter == null || byPrimaryKey ? null : Expressions.bindContext(filter, context), null);
+    }
+}

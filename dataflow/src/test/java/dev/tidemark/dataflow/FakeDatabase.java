@@ -1,0 +1,161 @@
+package dev.tidemark.dataflow;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.operator.Cursors;
+import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.dataflow.source.RowSelector;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+/** Tables with their complete history, served as replicas would serve them, in small shuffled batches. */
+public final class FakeDatabase implements Environment, DataSource {
+    private final Catalog catalog;
+    private final Random random;
+    private final List<Map<Integer, Map<Bytes, Row>>> snapshots = new ArrayList<>();
+    private final List<ReadSpec> reads = new ArrayList<>();
+    private DataflowLimits limits = DataflowLimits.DEFAULT;
+    private long returnedRowCount;
+    private long sequenceValue;
+
+    public FakeDatabase(Catalog catalog, long seed) {
+        this.catalog = catalog;
+        this.random = new Random(seed);
+        snapshots.add(new HashMap<>());
+    }
+
+    public long getTimestamp() {
+        return snapshots.size() - 1;
+    }
+
+    /** Starts the next timestamp, to which later writes belong. */
+    public void beginTransaction() {
+        Map<Integer, Map<Bytes, Row>> copy = new HashMap<>();
+        snapshots.getLast().forEach((tableId, rows) -> copy.put(tableId, new TreeMap<>(rows)));
+        snapshots.add(copy);
+    }
+
+    public void upsertRow(int tableId, Row row) {
+        getTable(tableId, getTimestamp()).put(catalog.getTable(tableId).encodePrimaryKey(row), row);
+    }
+
+    public void deleteRow(int tableId, Row row) {
+        getTable(tableId, getTimestamp()).remove(catalog.getTable(tableId).encodePrimaryKey(row));
+    }
+
+    public List<Row> listRows(int tableId, long timestamp) {
+        return List.copyOf(getTable(tableId, timestamp).values());
+    }
+
+    public List<ReadSpec> getReads() {
+        return reads;
+    }
+
+    public long getReturnedRowCount() {
+        return returnedRowCount;
+    }
+
+    public void setLimits(DataflowLimits newLimits) {
+        limits = newLimits;
+    }
+
+    private Map<Bytes, Row> getTable(int tableId, long timestamp) {
+        return snapshots.get((int) timestamp).computeIfAbsent(tableId, _ -> new TreeMap<>());
+    }
+
+    @Override
+    public UpdateCursor read(ReadSpec spec, long timestamp) {
+        reads.add(spec);
+        Stream<Row> rows = selectRows(spec, timestamp);
+        if (spec.reduction() instanceof ReadSpec.TopRows top) {
+            rows = rows.sorted(new RowOrder(top.order())).limit(top.limit() + random.nextInt(3));
+        }
+        return serveUpdates(spec, rows.map(row -> new Update(row, 1)).toList());
+    }
+
+    @Override
+    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        List<Update> updates = new ArrayList<>();
+        for (long step = afterTimestamp; step < timestamp; step++) {
+            Set<Row> before = selectRows(spec, step).collect(Collectors.toCollection(LinkedHashSet::new));
+            selectRows(spec, step + 1).filter(row -> !before.remove(row)).forEach(row -> updates.add(new Update(row, 1)));
+            before.forEach(row -> updates.add(new Update(row, -1)));
+        }
+        return serveUpdates(spec, updates);
+    }
+
+    private Stream<Row> selectRows(ReadSpec spec, long timestamp) {
+        return getTable(spec.tableId(), timestamp).values().stream().filter(RowSelector.compile(spec)::matches);
+    }
+
+    private UpdateCursor serveUpdates(ReadSpec spec, List<Update> updates) {
+        List<Update> remaining = new ArrayList<>(updates);
+        Collections.shuffle(remaining, random);
+        List<UpdateCursor> pages = new ArrayList<>();
+        while (!remaining.isEmpty()) {
+            List<Update> tail = remaining.subList(Math.max(0, remaining.size() - random.nextInt(6 + updates.size() / 4)), remaining.size());
+            UpdateCursor page = UpdateCursor.of(List.copyOf(tail));
+            pages.add(spec.reduction() instanceof ReadSpec.Accumulate reduction ? new Accumulator(reduction.accumulation()).accumulate(page) : page);
+            tail.clear();
+        }
+        UpdateCursor all = Cursors.concatenate(pages);
+        return Cursors.create(
+                () -> {
+                    List<Update> batch = all.next();
+                    returnedRowCount += batch == null ? 0 : batch.size();
+                    return batch;
+                },
+                all::close);
+    }
+
+    @Override
+    public DataSource getSource() {
+        return this;
+    }
+
+    @Override
+    public StatementContext getContext() {
+        return StatementContext.EMPTY;
+    }
+
+    @Override
+    public Cancellation getCancellation() {
+        return new Cancellation();
+    }
+
+    @Override
+    public UpdateCursor openInput() {
+        throw new UnsupportedOperationException("no input");
+    }
+
+    @Override
+    public List<Row> readSystemRelation(String name, Row arguments) {
+        throw new UnsupportedOperationException("no system relation " + name);
+    }
+
+    @Override
+    public long allocateSequenceValue(int sequenceId) {
+        return ++sequenceValue;
+    }
+
+    @Override
+    public DataflowLimits getLimits() {
+        return limits;
+    }
+}

@@ -1,0 +1,198 @@
+package dev.tidemark.dataflow;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.SortKey;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import static dev.tidemark.dataflow.TestPlans.createColumn;
+import static dev.tidemark.dataflow.TestPlans.createConstant;
+
+/** Generates random plans and writes over {@link TestPlans#CATALOG}. Values are few, so that rows collide. */
+final class PlanGenerator {
+    static final List<Integer> TABLE_IDS = List.of(TestPlans.INDEXED, TestPlans.UNINDEXED, TestPlans.COMPOSITE);
+    private static final int VALUE_COUNT = 6;
+
+    private final Random random;
+    private final boolean withErrors;
+
+    PlanGenerator(long seed) {
+        random = new Random(seed);
+        withErrors = random.nextBoolean();
+    }
+
+    /** Returns limits that are either the defaults or so small that joins change their strategy. */
+    DataflowLimits generateLimits() {
+        return random.nextBoolean()
+                ? DataflowLimits.DEFAULT
+                : new DataflowLimits(new MemoryPool(1L << 30), 1L << 30, random.nextInt(4), random.nextInt(12), random.nextInt(3), 1);
+    }
+
+    /** Commits up to {@code maxWriteCount} writes, skipping those whose old or new row {@code isProtected}. */
+    void writeRows(FakeDatabase database, int maxWriteCount, BiPredicate<Integer, Row> isProtected) {
+        database.beginTransaction();
+        for (int remaining = random.nextInt(maxWriteCount + 1); remaining > 0; remaining--) {
+            int tableId = choose(TABLE_IDS);
+            TableDefinition table = TestPlans.CATALOG.getTable(tableId);
+            boolean composite = tableId == TestPlans.COMPOSITE;
+            Row row = Row.of(
+                    (long) random.nextInt(composite ? 4 : 12),
+                    composite ? Long.valueOf(random.nextInt(4)) : generateValue(),
+                    generateValue(),
+                    generateValue());
+            boolean deletes = random.nextInt(3) == 0;
+            boolean skipped = isProtected.test(tableId, row)
+                    || database.listRows(tableId, database.getTimestamp()).stream()
+                            .anyMatch(old -> table.encodePrimaryKey(old).equals(table.encodePrimaryKey(row)) && isProtected.test(tableId, old));
+            if (!skipped && deletes) {
+                database.deleteRow(tableId, row);
+            } else if (!skipped) {
+                database.upsertRow(tableId, row);
+            }
+        }
+    }
+
+    Plan generatePlan(int depth) {
+        if (depth == 0) {
+            return random.nextInt(12) == 0 ? generateValues() : generateScan();
+        }
+        Plan input = generatePlan(random.nextInt(4) == 0 ? 0 : depth - 1);
+        int width = input.types().size();
+        return switch (random.nextInt(10)) {
+            case 0 -> new Plan.Filter(input, generatePredicate(width));
+            case 1, 2 -> generateProjection(input, 1 + random.nextInt(4));
+            case 3, 4 -> generateAggregate(input, width);
+            case 5 -> generateTopK(input, width);
+            case 6 -> new Plan.Union(List.of(input, generateProjection(generatePlan(depth - 1), width)));
+            default -> generateJoin(choose(List.of(Plan.JoinKind.values())), input, generatePlan(random.nextInt(depth)));
+        };
+    }
+
+    /** Returns a plan of scans, filters, projections and joins, which can be resumed. */
+    Plan generateJoinTree(int depth) {
+        if (depth == 0) {
+            return generateScan();
+        }
+        Plan join = generateJoin(choose(List.of(Plan.JoinKind.values())), generateJoinTree(depth - 1), generateJoinTree(random.nextInt(depth)));
+        return random.nextBoolean() ? join : generateProjection(join, 3);
+    }
+
+    private Plan generateValues() {
+        return new Plan.Values(
+                generateList(random.nextInt(4), () -> generateList(4, () -> createConstant(generateValue()))), TestPlans.TYPES);
+    }
+
+    private Plan generateScan() {
+        int tableId = choose(TABLE_IDS);
+        int column = random.nextInt(3);
+        Expression predicate = random.nextBoolean() ? Expressions.TRUE : generatePredicate(4);
+        return switch (random.nextInt(5)) {
+            case 0 -> TestPlans.createEqualityScan(tableId, column, generateList(1 + random.nextInt(3), this::generateValue), predicate);
+            case 1 -> {
+                boolean inclusive = random.nextBoolean();
+                boolean isLower = random.nextBoolean();
+                AccessPath.Bound bound = new AccessPath.Bound(createConstant(generateValue()), inclusive);
+                Expression comparison = new Expression.Comparison(
+                        inclusive ? ComparisonOperator.LESS_OR_EQUAL : ComparisonOperator.LESS,
+                        isLower ? bound.value() : createColumn(column),
+                        isLower ? createColumn(column) : bound.value());
+                yield new Plan.Scan(
+                        tableId,
+                        new AccessPath.Range(List.of(column), List.of(), isLower ? bound : null, isLower ? null : bound),
+                        new Expression.And(List.of(predicate, comparison)),
+                        TestPlans.TYPES);
+            }
+            default -> new Plan.Scan(tableId, new AccessPath.Full(), predicate, TestPlans.TYPES);
+        };
+    }
+
+    private Plan generateProjection(Plan input, int width) {
+        return new Plan.Project(input, generateList(width, () -> generateExpression(input.types().size())));
+    }
+
+    private Plan generateJoin(Plan.JoinKind kind, Plan left, Plan right) {
+        int leftWidth = left.types().size();
+        int rightWidth = right.types().size();
+        List<Plan.JoinKey> keys = generateList(
+                choose(List.of(0, 1, 1, 1, 1, 2, 2)),
+                () -> new Plan.JoinKey(random.nextInt(leftWidth), random.nextInt(rightWidth), random.nextInt(5) == 0));
+        return new Plan.Join(kind, left, right, keys, random.nextInt(3) == 0 ? generatePredicate(leftWidth + rightWidth) : null);
+    }
+
+    private Plan generateAggregate(Plan input, int width) {
+        List<Expression> keys = generateList(random.nextInt(3), () -> generateExpression(width));
+        List<AggregateCall> calls = generateList(random.nextInt(3) + (keys.isEmpty() ? 1 : 0), () -> {
+            String function = choose(List.of("count", "sum", "min", "max"));
+            boolean countsRows = function.equals("count") && random.nextBoolean();
+            return new AggregateCall(
+                    function,
+                    countsRows ? List.of() : List.of(generateExpression(width)),
+                    !countsRows && random.nextInt(4) == 0,
+                    random.nextInt(4) == 0 ? generatePredicate(width) : null,
+                    SqlType.INT8);
+        });
+        return new Plan.Aggregate(input, keys, calls);
+    }
+
+    /** Ties are broken by primary key directly over a scan; elsewhere the order is total, so that ties do not matter. */
+    private Plan generateTopK(Plan input, int width) {
+        List<Integer> groupColumns = generateList(random.nextInt(2), () -> random.nextInt(width));
+        List<SortKey> order = generateList(
+                1 + random.nextInt(2), () -> new SortKey(random.nextInt(width), random.nextBoolean(), random.nextBoolean()));
+        return new Plan.TopK(
+                input,
+                groupColumns,
+                input instanceof Plan.Scan ? order : RowOrder.appendColumns(order, IntStream.range(0, width).boxed().toList()),
+                createConstant(generateValue()),
+                createConstant((long) random.nextInt(2)));
+    }
+
+    private Expression generateExpression(int width) {
+        Expression column = createColumn(random.nextInt(width));
+        return switch (random.nextInt(8)) {
+            case 0 -> new Expression.Coalesce(List.of(column, createConstant(generateValue())), SqlType.INT8);
+            case 1 -> withErrors ? generateFallibleExpression(width, column) : column;
+            default -> column;
+        };
+    }
+
+    private Expression generateFallibleExpression(int width, Expression otherwise) {
+        Expression fails = new Expression.And(generateList(2, () -> new Expression.Comparison(
+                ComparisonOperator.EQUAL, createColumn(random.nextInt(width)), createConstant((long) random.nextInt(VALUE_COUNT)))));
+        SqlError error = SqlError.of(SqlState.DIVISION_BY_ZERO, "error " + random.nextInt(100));
+        return new Expression.Case(List.of(fails), List.of(new Expression.Raise(error, null, SqlType.INT8)), otherwise);
+    }
+
+    private Expression generatePredicate(int width) {
+        return new Expression.Comparison(
+                choose(List.of(ComparisonOperator.NOT_EQUAL, ComparisonOperator.LESS_OR_EQUAL, ComparisonOperator.GREATER)),
+                generateExpression(width),
+                random.nextBoolean() ? generateExpression(width) : createConstant((long) random.nextInt(VALUE_COUNT)));
+    }
+
+    private Long generateValue() {
+        return random.nextInt(8) == 0 ? null : Long.valueOf(random.nextInt(VALUE_COUNT));
+    }
+
+    private <T> T choose(List<T> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+
+    private static <T> List<T> generateList(int size, Supplier<T> generator) {
+        return Stream.generate(generator).limit(size).toList();
+    }
+}

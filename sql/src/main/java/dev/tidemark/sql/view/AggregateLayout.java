@@ -1,0 +1,113 @@
+package dev.tidemark.sql.view;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The additive form of a {@link Plan.Aggregate}: the {@link Accumulation} from which all its aggregates can be computed.
+ *
+ * <p>Counts, sums and averages use sums. Every other aggregate needs the multiset of its argument values, so the argument
+ * becomes an additional key, called a value key.
+ *
+ * @param keys the {@code groupWidth} group keys, followed by the value keys
+ * @param outputs one for each output column of the aggregate
+ */
+public record AggregateLayout(int groupWidth, List<Expression> keys, List<Expression> sums, List<Output> outputs) {
+    private static final Expression ONE = new Expression.Constant(1L, SqlType.INT8);
+
+    /** How one output column is computed. Indexes refer to {@link #keys} and {@link #sums}. */
+    public sealed interface Output {}
+
+    /** A group key. */
+    public record GroupKey(int keyIndex) implements Output {}
+
+    /** {@code count(*)}. */
+    public record RowCount() implements Output {}
+
+    /** A count that skips some rows. */
+    public record Count(int sumIndex) implements Output {}
+
+    /** A sum or an average. */
+    public record Sum(AggregateCall call, int sumIndex, int countIndex) implements Output {}
+
+    /** The least or greatest non-null value of a key. */
+    public record Extreme(int keyIndex, boolean greatest) implements Output {}
+
+    /** A DISTINCT count, sum or average. */
+    public record Distinct(AggregateCall call, int keyIndex) implements Output {}
+
+    /** {@code string_agg} or {@code array_agg}. The key is a record of the arguments and the ordering keys. */
+    public record Collect(AggregateCall call, int keyIndex) implements Output {}
+
+    public static AggregateLayout of(Plan.Aggregate aggregate) {
+        int groupWidth = aggregate.keys().size();
+        AggregateLayout layout = new AggregateLayout(
+                groupWidth, new ArrayList<>(aggregate.keys()), new ArrayList<>(), new ArrayList<>());
+        for (int index = 0; index < groupWidth; index++) {
+            // The least representation keeps the output independent of the order in which 1.0 and 1.00 arrived.
+            boolean ambiguous = hasAmbiguousValues(aggregate.keys().get(index).type());
+            layout.outputs.add(ambiguous ? new Extreme(index, false) : new GroupKey(index));
+        }
+        aggregate.aggregates().forEach(call -> layout.outputs.add(layout.addCall(call)));
+        return layout;
+    }
+
+    /** Returns whether {@code type} has values that are equal but display differently. */
+    public static boolean hasAmbiguousValues(SqlType type) {
+        return switch (type.kind()) {
+            case NUMERIC -> type.precision() < 0;
+            case FLOAT4, FLOAT8, INTERVAL, RECORD -> true;
+            default -> false;
+        };
+    }
+
+    private Output addCall(AggregateCall call) {
+        Expression argument =
+                call.arguments().isEmpty() ? ONE : call.arguments().getFirst();
+        Expression value = applyFilter(call, argument);
+        return switch (call.function()) {
+            case "min", "bool_and" -> new Extreme(findOrAdd(keys, value), false);
+            case "max", "bool_or" -> new Extreme(findOrAdd(keys, value), true);
+            case "count", "sum", "avg" ->
+                call.distinct() ? new Distinct(call, findOrAdd(keys, value)) : addAdditiveCall(call, value);
+            case "string_agg", "array_agg" -> {
+                List<Expression> fields = new ArrayList<>(call.arguments());
+                call.order().forEach(ordering -> fields.add(ordering.key()));
+                yield new Collect(
+                        call, findOrAdd(keys, applyFilter(call, new Expression.Tuple(fields, SqlType.RECORD))));
+            }
+            default -> throw SqlException.createUnsupported("aggregate function " + call.function());
+        };
+    }
+
+    private Output addAdditiveCall(AggregateCall call, Expression value) {
+        if (call.arguments().isEmpty() && call.filter() == null) {
+            return new RowCount();
+        }
+        Expression isNull = new Expression.IsNull(value);
+        Expression zero = new Expression.Constant(0L, SqlType.INT8);
+        int countIndex = findOrAdd(sums, new Expression.Case(List.of(isNull), List.of(zero), ONE));
+        return call.function().equals("count")
+                ? new Count(countIndex)
+                : new Sum(call, findOrAdd(sums, value), countIndex);
+    }
+
+    private static Expression applyFilter(AggregateCall call, Expression value) {
+        return call.filter() == null
+                ? value
+                : new Expression.Case(
+                        List.of(call.filter()), List.of(value), new Expression.Constant(null, value.type()));
+    }
+
+    private static int findOrAdd(List<Expression> expressions, Expression expression) {
+        if (!expressions.contains(expression)) {
+            expressions.add(expression);
+        }
+        return expressions.indexOf(expression);
+    }
+}
