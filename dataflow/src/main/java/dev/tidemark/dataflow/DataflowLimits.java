@@ -18,7 +18,8 @@ public record DataflowLimits(
         int topRowsSlack,
         long sortRunBytes) {
     /** The limits of this process, in proportion to its heap. */
-    public static final DataflowLimits DEFAULT = createForHeap(Runtime.getRuntime().maxMemory());
+    public static final DataflowLimits DEFAULT =
+            createForHeap(Runtime.getRuntime().maxMemory());
 
     private static DataflowLimits createForHeap(long heapBytes) {
         long statementBytes = heapBytes / 3;

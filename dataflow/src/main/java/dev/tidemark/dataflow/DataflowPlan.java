@@ -11,6 +11,7 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
+
 /** A compiled plan. It is immutable, so any thread may start dataflows from it. */
 public final class DataflowPlan {
     /** Whether a dataflow will advance. */
@@ -31,7 +32,8 @@ public final class DataflowPlan {
     }
 
     public static DataflowPlan compile(Plan plan, Catalog catalog) {
-        return new DataflowPlan(new NodeCompiler(catalog).compile(plan), plan.types().size(), PlanAnalysis.isLinear(plan));
+        return new DataflowPlan(
+                new NodeCompiler(catalog).compile(plan), plan.types().size(), PlanAnalysis.isLinear(plan));
     }
 
     public Dataflow start(Environment environment, Mode mode) {

@@ -3,6 +3,7 @@ package dev.tidemark.dataflow;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import java.util.concurrent.atomic.AtomicLong;
+
 /** The heap that all dataflows of a process may fill together. Any thread may use it. */
 public final class MemoryPool {
     private final long capacityBytes;
@@ -17,7 +18,8 @@ public final class MemoryPool {
         if (usedBytes.addAndGet(byteCount) > capacityBytes) {
             usedBytes.addAndGet(-byteCount);
             throw SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
-                    .withDetail("The statements on this node together need more than " + (capacityBytes >> 20) + " MiB.")
+                    .withDetail(
+                            "The statements on this node together need more than " + (capacityBytes >> 20) + " MiB.")
                     .withHint("Retry when fewer large statements are running.")
                     .toException();
         }

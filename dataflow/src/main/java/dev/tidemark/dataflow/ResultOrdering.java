@@ -8,6 +8,7 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Turns the rows of a query's source into its result. */
 public final class ResultOrdering {
     private ResultOrdering() {}
@@ -25,6 +26,8 @@ public final class ResultOrdering {
         if (batch == null || batch.isEmpty() || batch.getFirst().row().getWidth() == width) {
             return batch;
         }
-        return batch.stream().map(update -> new Update(update.row().slice(0, width), update.diff())).toList();
+        return batch.stream()
+                .map(update -> new Update(update.row().slice(0, width), update.diff()))
+                .toList();
     }
 }

@@ -1,6 +1,8 @@
 package dev.tidemark.dataflow;
 
+import static dev.tidemark.dataflow.TestPlans.addUpdates;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -16,7 +18,6 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import static dev.tidemark.dataflow.TestPlans.addUpdates;
 
 /** Random plans and update histories, checked against {@link NaiveEvaluator}. A failure names its seed. */
 class DataflowPropertyTest {
@@ -81,8 +82,12 @@ class DataflowPropertyTest {
                 List<ReadSpec> readSet = database.getReads().stream()
                         .filter(spec -> !(spec.reduction() instanceof ReadSpec.TopRows))
                         .toList();
-                scenario.generator.writeRows(database, 60, (tableId, row) -> readSet.stream()
-                        .anyMatch(spec -> spec.tableId() == tableId && RowSelector.compile(spec).matches(row)));
+                scenario.generator.writeRows(
+                        database,
+                        60,
+                        (tableId, row) -> readSet.stream()
+                                .anyMatch(spec -> spec.tableId() == tableId
+                                        && RowSelector.compile(spec).matches(row)));
                 assertThat(scenario.evaluateOnce()).isEqualTo(new Result(rows, addErrors(Map.of(), live)));
             }
         });
@@ -96,7 +101,8 @@ class DataflowPropertyTest {
                 for (int step = 0; step < 2; step++) {
                     scenario.commitTwoTransactions();
                     addUpdates(before.rows(), resumed.advance(scenario.database.getTimestamp()));
-                    assertThat(new Result(before.rows(), addErrors(before.errors(), resumed))).isEqualTo(scenario.evaluateOnce());
+                    assertThat(new Result(before.rows(), addErrors(before.errors(), resumed)))
+                            .isEqualTo(scenario.evaluateOnce());
                 }
             }
         });
@@ -132,7 +138,8 @@ class DataflowPropertyTest {
             try {
                 check.accept(scenario);
             } catch (AssertionError | RuntimeException e) {
-                throw new AssertionError("seed " + seed + " fails with " + scenario.database.getLimits() + " for " + scenario.plan, e);
+                throw new AssertionError(
+                        "seed " + seed + " fails with " + scenario.database.getLimits() + " for " + scenario.plan, e);
             }
         }
     }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** Tables with their complete history, served as replicas would serve them, in small shuffled batches. */
 public final class FakeDatabase implements Environment, DataSource {
     private final Catalog catalog;
@@ -94,7 +95,9 @@ public final class FakeDatabase implements Environment, DataSource {
         List<Update> updates = new ArrayList<>();
         for (long step = afterTimestamp; step < timestamp; step++) {
             Set<Row> before = selectRows(spec, step).collect(Collectors.toCollection(LinkedHashSet::new));
-            selectRows(spec, step + 1).filter(row -> !before.remove(row)).forEach(row -> updates.add(new Update(row, 1)));
+            selectRows(spec, step + 1)
+                    .filter(row -> !before.remove(row))
+                    .forEach(row -> updates.add(new Update(row, 1)));
             before.forEach(row -> updates.add(new Update(row, -1)));
         }
         return serveUpdates(spec, updates);
@@ -109,9 +112,13 @@ public final class FakeDatabase implements Environment, DataSource {
         Collections.shuffle(remaining, random);
         List<UpdateCursor> pages = new ArrayList<>();
         while (!remaining.isEmpty()) {
-            List<Update> tail = remaining.subList(Math.max(0, remaining.size() - random.nextInt(6 + updates.size() / 4)), remaining.size());
+            List<Update> tail = remaining.subList(
+                    Math.max(0, remaining.size() - random.nextInt(6 + updates.size() / 4)), remaining.size());
             UpdateCursor page = UpdateCursor.of(List.copyOf(tail));
-            pages.add(spec.reduction() instanceof ReadSpec.Accumulate reduction ? new Accumulator(reduction.accumulation()).accumulate(page) : page);
+            pages.add(
+                    spec.reduction() instanceof ReadSpec.Accumulate reduction
+                            ? new Accumulator(reduction.accumulation()).accumulate(page)
+                            : page);
             tail.clear();
         }
         UpdateCursor all = Cursors.concatenate(pages);

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /**
  * Evaluates a plan from its definition with lists and nested loops, using no operator and no access path.
  *
@@ -45,12 +46,19 @@ final class NaiveEvaluator {
 
     private List<Row> evaluate(Plan plan) {
         return switch (plan) {
-            case Plan.Values values -> values.rows().stream().map(row -> evaluateAll(row, Row.EMPTY)).toList();
-            case Plan.Scan scan -> filterRows(database.listRows(scan.tableId(), database.getTimestamp()), scan.filter());
+            case Plan.Values values ->
+                values.rows().stream().map(row -> evaluateAll(row, Row.EMPTY)).toList();
+            case Plan.Scan scan ->
+                filterRows(database.listRows(scan.tableId(), database.getTimestamp()), scan.filter());
             case Plan.Filter filter -> filterRows(evaluate(filter.input()), filter.predicate());
             case Plan.Project project ->
-                evaluate(project.input()).stream().map(row -> evaluateAll(project.expressions(), row)).toList();
-            case Plan.Union union -> union.inputs().stream().flatMap(input -> evaluate(input).stream()).toList();
+                evaluate(project.input()).stream()
+                        .map(row -> evaluateAll(project.expressions(), row))
+                        .toList();
+            case Plan.Union union ->
+                union.inputs().stream()
+                        .flatMap(input -> evaluate(input).stream())
+                        .toList();
             case Plan.Join join -> evaluateJoin(join);
             case Plan.Aggregate aggregate -> evaluateAggregate(aggregate);
             case Plan.TopK topK -> evaluateTopK(topK);
@@ -63,7 +71,9 @@ final class NaiveEvaluator {
         Set<Row> matchedRight = new HashSet<>();
         List<Row> result = new ArrayList<>();
         for (Row left : evaluate(join.left())) {
-            List<Row> matches = rightRows.stream().filter(right -> isMatch(join, left, right)).toList();
+            List<Row> matches = rightRows.stream()
+                    .filter(right -> isMatch(join, left, right))
+                    .toList();
             matchedRight.addAll(matches);
             if (join.kind() == Plan.JoinKind.SEMI || join.kind() == Plan.JoinKind.ANTI) {
                 if (matches.isEmpty() == (join.kind() == Plan.JoinKind.ANTI)) {
@@ -76,7 +86,9 @@ final class NaiveEvaluator {
             }
         }
         if (join.kind() == Plan.JoinKind.FULL) {
-            rightRows.stream().filter(right -> !matchedRight.contains(right)).forEach(right -> result.add(createNullRow(join.left()).concat(right)));
+            rightRows.stream()
+                    .filter(right -> !matchedRight.contains(right))
+                    .forEach(right -> result.add(createNullRow(join.left()).concat(right)));
         }
         return result;
     }
@@ -93,20 +105,23 @@ final class NaiveEvaluator {
     }
 
     private List<Row> evaluateAggregate(Plan.Aggregate aggregate) {
-        Map<Row, List<Row>> groups = new HashMap<>(
-                evaluate(aggregate.input()).stream().collect(Collectors.groupingBy(row -> evaluateAll(aggregate.keys(), row))));
+        Map<Row, List<Row>> groups = new HashMap<>(evaluate(aggregate.input()).stream()
+                .collect(Collectors.groupingBy(row -> evaluateAll(aggregate.keys(), row))));
         if (aggregate.keys().isEmpty()) {
             groups.putIfAbsent(Row.EMPTY, List.of());
         }
         List<Row> result = new ArrayList<>();
-        groups.forEach((key, rows) -> result.add(
-                key.concat(Row.of(aggregate.aggregates().stream().map(call -> evaluateCall(call, rows)).toArray()))));
+        groups.forEach((key, rows) -> result.add(key.concat(Row.of(aggregate.aggregates().stream()
+                .map(call -> evaluateCall(call, rows))
+                .toArray()))));
         return result;
     }
 
     private Object evaluateCall(AggregateCall call, List<Row> rows) {
         Stream<Long> arguments = filterRows(rows, call.filter()).stream()
-                .map(row -> call.arguments().isEmpty() ? Long.valueOf(1) : (Long) evaluateExpression(call.arguments().getFirst(), row))
+                .map(row -> call.arguments().isEmpty()
+                        ? Long.valueOf(1)
+                        : (Long) evaluateExpression(call.arguments().getFirst(), row))
                 .filter(Objects::nonNull);
         List<Long> values = (call.distinct() ? arguments.distinct() : arguments).toList();
         return switch (call.function()) {
@@ -123,13 +138,15 @@ final class NaiveEvaluator {
         for (SortKey key : topK.order()) {
             Comparator<Long> values = key.descending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
             order = order.thenComparing(
-                    row -> (Long) row.get(key.column()), key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
+                    row -> (Long) row.get(key.column()),
+                    key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
         }
         long offset = (Long) evaluateExpression(topK.offset(), Row.EMPTY);
         long limit = evaluateExpression(topK.limit(), Row.EMPTY) instanceof Long value ? value : Long.MAX_VALUE;
         return evaluate(topK.input()).stream()
                 .sorted(order)
-                .collect(Collectors.groupingBy(row -> topK.groupColumns().stream().map(row::get).toList()))
+                .collect(Collectors.groupingBy(
+                        row -> topK.groupColumns().stream().map(row::get).toList()))
                 .values()
                 .stream()
                 .flatMap(group -> group.stream().skip(offset).limit(limit))
@@ -145,12 +162,15 @@ final class NaiveEvaluator {
     }
 
     private Row evaluateAll(List<Expression> expressions, Row row) {
-        return Row.of(expressions.stream().map(expression -> evaluateExpression(expression, row)).toArray());
+        return Row.of(expressions.stream()
+                .map(expression -> evaluateExpression(expression, row))
+                .toArray());
     }
 
     private Object evaluateExpression(Expression expression, Row row) {
         Expression total = Expressions.rewrite(expression, node -> {
-            if (node instanceof Expression.Case choice && choice.results().getFirst() instanceof Expression.Raise raise) {
+            if (node instanceof Expression.Case choice
+                    && choice.results().getFirst() instanceof Expression.Raise raise) {
                 if (isTrue(choice.conditions().getFirst(), row)) {
                     errors.add(raise.error());
                     return TestPlans.createConstant(substitute);

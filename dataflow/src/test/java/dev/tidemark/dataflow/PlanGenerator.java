@@ -1,5 +1,8 @@
 package dev.tidemark.dataflow;
 
+import static dev.tidemark.dataflow.TestPlans.createColumn;
+import static dev.tidemark.dataflow.TestPlans.createConstant;
+
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
@@ -14,13 +17,11 @@ import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.List;
-import java.util.function.BiPredicate;
 import java.util.Random;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static dev.tidemark.dataflow.TestPlans.createColumn;
-import static dev.tidemark.dataflow.TestPlans.createConstant;
 
 /** Generates random plans and writes over {@link TestPlans#CATALOG}. Values are few, so that rows collide. */
 final class PlanGenerator {
@@ -39,7 +40,13 @@ final class PlanGenerator {
     DataflowLimits generateLimits() {
         return random.nextBoolean()
                 ? DataflowLimits.DEFAULT
-                : new DataflowLimits(new MemoryPool(1L << 30), 1L << 30, random.nextInt(4), random.nextInt(12), random.nextInt(3), 1);
+                : new DataflowLimits(
+                        new MemoryPool(1L << 30),
+                        1L << 30,
+                        random.nextInt(4),
+                        random.nextInt(12),
+                        random.nextInt(3),
+                        1);
     }
 
     /** Commits up to {@code maxWriteCount} writes, skipping those whose old or new row {@code isProtected}. */
@@ -57,7 +64,8 @@ final class PlanGenerator {
             boolean deletes = random.nextInt(3) == 0;
             boolean skipped = isProtected.test(tableId, row)
                     || database.listRows(tableId, database.getTimestamp()).stream()
-                            .anyMatch(old -> table.encodePrimaryKey(old).equals(table.encodePrimaryKey(row)) && isProtected.test(tableId, old));
+                            .anyMatch(old -> table.encodePrimaryKey(old).equals(table.encodePrimaryKey(row))
+                                    && isProtected.test(tableId, old));
             if (!skipped && deletes) {
                 database.deleteRow(tableId, row);
             } else if (!skipped) {
@@ -78,7 +86,8 @@ final class PlanGenerator {
             case 3, 4 -> generateAggregate(input, width);
             case 5 -> generateTopK(input, width);
             case 6 -> new Plan.Union(List.of(input, generateProjection(generatePlan(depth - 1), width)));
-            default -> generateJoin(choose(List.of(Plan.JoinKind.values())), input, generatePlan(random.nextInt(depth)));
+            default ->
+                generateJoin(choose(List.of(Plan.JoinKind.values())), input, generatePlan(random.nextInt(depth)));
         };
     }
 
@@ -87,13 +96,17 @@ final class PlanGenerator {
         if (depth == 0) {
             return generateScan();
         }
-        Plan join = generateJoin(choose(List.of(Plan.JoinKind.values())), generateJoinTree(depth - 1), generateJoinTree(random.nextInt(depth)));
+        Plan join = generateJoin(
+                choose(List.of(Plan.JoinKind.values())),
+                generateJoinTree(depth - 1),
+                generateJoinTree(random.nextInt(depth)));
         return random.nextBoolean() ? join : generateProjection(join, 3);
     }
 
     private Plan generateValues() {
         return new Plan.Values(
-                generateList(random.nextInt(4), () -> generateList(4, () -> createConstant(generateValue()))), TestPlans.TYPES);
+                generateList(random.nextInt(4), () -> generateList(4, () -> createConstant(generateValue()))),
+                TestPlans.TYPES);
     }
 
     private Plan generateScan() {
@@ -101,7 +114,9 @@ final class PlanGenerator {
         int column = random.nextInt(3);
         Expression predicate = random.nextBoolean() ? Expressions.TRUE : generatePredicate(4);
         return switch (random.nextInt(5)) {
-            case 0 -> TestPlans.createEqualityScan(tableId, column, generateList(1 + random.nextInt(3), this::generateValue), predicate);
+            case 0 ->
+                TestPlans.createEqualityScan(
+                        tableId, column, generateList(1 + random.nextInt(3), this::generateValue), predicate);
             case 1 -> {
                 boolean inclusive = random.nextBoolean();
                 boolean isLower = random.nextBoolean();
@@ -112,7 +127,8 @@ final class PlanGenerator {
                         isLower ? createColumn(column) : bound.value());
                 yield new Plan.Scan(
                         tableId,
-                        new AccessPath.Range(List.of(column), List.of(), isLower ? bound : null, isLower ? null : bound),
+                        new AccessPath.Range(
+                                List.of(column), List.of(), isLower ? bound : null, isLower ? null : bound),
                         new Expression.And(List.of(predicate, comparison)),
                         TestPlans.TYPES);
             }
@@ -121,7 +137,9 @@ final class PlanGenerator {
     }
 
     private Plan generateProjection(Plan input, int width) {
-        return new Plan.Project(input, generateList(width, () -> generateExpression(input.types().size())));
+        return new Plan.Project(
+                input,
+                generateList(width, () -> generateExpression(input.types().size())));
     }
 
     private Plan generateJoin(Plan.JoinKind kind, Plan left, Plan right) {
@@ -130,7 +148,8 @@ final class PlanGenerator {
         List<Plan.JoinKey> keys = generateList(
                 choose(List.of(0, 1, 1, 1, 1, 2, 2)),
                 () -> new Plan.JoinKey(random.nextInt(leftWidth), random.nextInt(rightWidth), random.nextInt(5) == 0));
-        return new Plan.Join(kind, left, right, keys, random.nextInt(3) == 0 ? generatePredicate(leftWidth + rightWidth) : null);
+        return new Plan.Join(
+                kind, left, right, keys, random.nextInt(3) == 0 ? generatePredicate(leftWidth + rightWidth) : null);
     }
 
     private Plan generateAggregate(Plan input, int width) {
@@ -152,11 +171,15 @@ final class PlanGenerator {
     private Plan generateTopK(Plan input, int width) {
         List<Integer> groupColumns = generateList(random.nextInt(2), () -> random.nextInt(width));
         List<SortKey> order = generateList(
-                1 + random.nextInt(2), () -> new SortKey(random.nextInt(width), random.nextBoolean(), random.nextBoolean()));
+                1 + random.nextInt(2),
+                () -> new SortKey(random.nextInt(width), random.nextBoolean(), random.nextBoolean()));
         return new Plan.TopK(
                 input,
                 groupColumns,
-                input instanceof Plan.Scan ? order : RowOrder.appendColumns(order, IntStream.range(0, width).boxed().toList()),
+                input instanceof Plan.Scan
+                        ? order
+                        : RowOrder.appendColumns(
+                                order, IntStream.range(0, width).boxed().toList()),
                 createConstant(generateValue()),
                 createConstant((long) random.nextInt(2)));
     }
@@ -171,15 +194,19 @@ final class PlanGenerator {
     }
 
     private Expression generateFallibleExpression(int width, Expression otherwise) {
-        Expression fails = new Expression.And(generateList(2, () -> new Expression.Comparison(
-                ComparisonOperator.EQUAL, createColumn(random.nextInt(width)), createConstant((long) random.nextInt(VALUE_COUNT)))));
+        Expression fails = new Expression.And(generateList(
+                2,
+                () -> new Expression.Comparison(
+                        ComparisonOperator.EQUAL, createColumn(random.nextInt(width)), createConstant((long)
+                                random.nextInt(VALUE_COUNT)))));
         SqlError error = SqlError.of(SqlState.DIVISION_BY_ZERO, "error " + random.nextInt(100));
         return new Expression.Case(List.of(fails), List.of(new Expression.Raise(error, null, SqlType.INT8)), otherwise);
     }
 
     private Expression generatePredicate(int width) {
         return new Expression.Comparison(
-                choose(List.of(ComparisonOperator.NOT_EQUAL, ComparisonOperator.LESS_OR_EQUAL, ComparisonOperator.GREATER)),
+                choose(List.of(
+                        ComparisonOperator.NOT_EQUAL, ComparisonOperator.LESS_OR_EQUAL, ComparisonOperator.GREATER)),
                 generateExpression(width),
                 random.nextBoolean() ? generateExpression(width) : createConstant((long) random.nextInt(VALUE_COUNT)));
     }

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+
 /** Three tables of four bigint columns with different indexes, and builders of plans over them. */
 public final class TestPlans {
     /** Primary key (0); indexes (1) and (2, 3). */
@@ -46,10 +47,14 @@ public final class TestPlans {
                 id,
                 "t" + id,
                 TableKind.BASE,
-                IntStream.range(0, 4).mapToObj(index -> ColumnDefinition.of("c" + index, SqlType.INT8)).toList(),
+                IntStream.range(0, 4)
+                        .mapToObj(index -> ColumnDefinition.of("c" + index, SqlType.INT8))
+                        .toList(),
                 primaryKey,
                 "pkey",
-                indexes.stream().map(columns -> new TableDefinition.Index(0, "index", columns)).toList(),
+                indexes.stream()
+                        .map(columns -> new TableDefinition.Index(0, "index", columns))
+                        .toList(),
                 List.of(),
                 List.of(),
                 List.of());
@@ -73,7 +78,10 @@ public final class TestPlans {
         List<Expression> conjuncts = new ArrayList<>(List.of(otherConjuncts));
         conjuncts.add(new Expression.AnyComparison(ComparisonOperator.EQUAL, createColumn(column), array));
         return new Plan.Scan(
-                tableId, new AccessPath.Equal(List.of(column), List.of(array)), Expressions.combineConjuncts(conjuncts), TYPES);
+                tableId,
+                new AccessPath.Equal(List.of(column), List.of(array)),
+                Expressions.combineConjuncts(conjuncts),
+                TYPES);
     }
 
     public static Plan createJoin(Plan.JoinKind kind, Plan left, int leftColumn, Plan right, int rightColumn) {
@@ -86,7 +94,8 @@ public final class TestPlans {
 
     /** Adds the updates of {@code cursor} to {@code rows}, and returns {@code rows}. */
     public static Map<Row, Long> addUpdates(Map<Row, Long> rows, UpdateCursor cursor) {
-        cursor.drain(update -> rows.merge(update.row(), update.diff(), (left, right) -> left + right == 0 ? null : left + right));
+        cursor.drain(update ->
+                rows.merge(update.row(), update.diff(), (left, right) -> left + right == 0 ? null : left + right));
         return rows;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.ByteWriter;
@@ -17,7 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Lists;
 
 /** Turns an {@link AccessPath} into the {@link KeyCondition} for a statement's parameters. Any thread may use it. */
 final class AccessPathEvaluator {
@@ -59,7 +59,8 @@ final class AccessPathEvaluator {
         return switch (path) {
             case AccessPath.Full _ -> List.of();
             case AccessPath.Equal equal -> equal.columns();
-            case AccessPath.Range range -> range.columns().subList(0, range.prefix().size());
+            case AccessPath.Range range ->
+                range.columns().subList(0, range.prefix().size());
         };
     }
 

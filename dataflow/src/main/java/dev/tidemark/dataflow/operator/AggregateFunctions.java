@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /** The final step of each aggregate function. The methods throw {@link SqlException} for a result that is out of range. */
 final class AggregateFunctions {
     private static final int DAYS_PER_MONTH = 30;
@@ -61,11 +62,14 @@ final class AggregateFunctions {
         });
         List<SortKey> order = new ArrayList<>();
         for (AggregateCall.Ordering ordering : call.order()) {
-            order.add(new SortKey(call.arguments().size() + order.size(), ordering.descending(), ordering.nullsFirst()));
+            order.add(
+                    new SortKey(call.arguments().size() + order.size(), ordering.descending(), ordering.nullsFirst()));
         }
         inputs.sort(new RowOrder(order));
         if (call.function().equals("array_agg")) {
-            return inputs.isEmpty() ? null : Row.of(inputs.stream().map(input -> input.get(0)).toArray());
+            return inputs.isEmpty()
+                    ? null
+                    : Row.of(inputs.stream().map(input -> input.get(0)).toArray());
         }
         return joinStrings(inputs);
     }

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /** The state of one group of an aggregation: the sum of its additive rows, and the multisets of its value keys. */
 final class AggregateGroup {
     /** What is kept of the values of a key. */
@@ -27,13 +28,17 @@ final class AggregateGroup {
     /** What all groups of one operator share. */
     record Shape(AggregateLayout layout, int keyWidth, List<Retention> retentions) {
         static Shape of(AggregateLayout layout, int keyWidth, boolean insertOnly) {
-            List<Retention> retentions = new ArrayList<>(Collections.nCopies(layout.keys().size(), Retention.NONE));
+            List<Retention> retentions =
+                    new ArrayList<>(Collections.nCopies(layout.keys().size(), Retention.NONE));
             for (AggregateLayout.Output output : layout.outputs()) {
                 switch (output) {
-                    case AggregateLayout.Extreme(int keyIndex, _) when retentions.get(keyIndex) == Retention.NONE ->
+                    case AggregateLayout.Extreme(int keyIndex, boolean _)
+                    when retentions.get(keyIndex) == Retention.NONE ->
                         retentions.set(keyIndex, insertOnly ? Retention.EXTREMES : Retention.ALL);
-                    case AggregateLayout.Distinct(_, int keyIndex) -> retentions.set(keyIndex, Retention.ALL);
-                    case AggregateLayout.Collect(_, int keyIndex) -> retentions.set(keyIndex, Retention.ALL);
+                    case AggregateLayout.Distinct(AggregateCall _, int keyIndex) ->
+                        retentions.set(keyIndex, Retention.ALL);
+                    case AggregateLayout.Collect(AggregateCall _, int keyIndex) ->
+                        retentions.set(keyIndex, Retention.ALL);
                     default -> {}
                 }
             }
@@ -109,7 +114,8 @@ final class AggregateGroup {
     }
 
     private boolean isKeyKnown(int index) {
-        return key.get(index) != null || LinearPlan.findColumn(shape.layout().keys().get(index)) >= 0;
+        return key.get(index) != null
+                || LinearPlan.findColumn(shape.layout().keys().get(index)) >= 0;
     }
 
     private @Nullable Object computeValue(AggregateLayout.Output output) {
@@ -119,7 +125,8 @@ final class AggregateGroup {
             case AggregateLayout.Count(int sumIndex) -> sums[sumIndex].toLong();
             case AggregateLayout.Sum(AggregateCall call, int sumIndex, int countIndex) ->
                 AggregateFunctions.finishSum(call, sums[sumIndex], sums[countIndex].toLong());
-            case AggregateLayout.Extreme(int keyIndex, boolean greatest) -> getValues(keyIndex).findExtreme(greatest);
+            case AggregateLayout.Extreme(int keyIndex, boolean greatest) ->
+                getValues(keyIndex).findExtreme(greatest);
             case AggregateLayout.Distinct(AggregateCall call, int keyIndex) ->
                 AggregateFunctions.finishDistinct(call, getValues(keyIndex));
             case AggregateLayout.Collect(AggregateCall call, int keyIndex) ->

@@ -12,16 +12,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 /** Rows that do not depend on any stored table, and therefore never change. */
 record ConstantNode(Function<Execution, UpdateCursor> opener) implements Node {
     /** Runs {@code subtree}, which reads no table, without the state that advancing needs. */
     static ConstantNode wrap(Node subtree) {
-        return new ConstantNode(execution ->
-                subtree.start(execution.isLive() ? execution.createChild(false) : execution).load(null, 0));
+        return new ConstantNode(
+                execution -> subtree.start(execution.isLive() ? execution.createChild(false) : execution)
+                        .load(null, 0));
     }
 
     static ConstantNode compileValues(Plan.Values plan) {
-        List<Evaluator[]> rows = plan.rows().stream().map(ExpressionCompiler::compileAll).toList();
+        List<Evaluator[]> rows =
+                plan.rows().stream().map(ExpressionCompiler::compileAll).toList();
         return new ConstantNode(execution -> {
             List<Update> updates = new ArrayList<>(rows.size());
             for (Evaluator[] row : rows) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /** Combinators of {@link UpdateCursor}s. A combined cursor closes the cursors that it was built from. */
 public final class Cursors {
     /** The size at which a cursor that produces rows ends a batch. */

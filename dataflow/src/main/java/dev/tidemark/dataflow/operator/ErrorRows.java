@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Rows that stand for an evaluation error. Such a row has one extra column, which holds the error, and {@link #UNKNOWN}
  * in the columns that could not be computed.

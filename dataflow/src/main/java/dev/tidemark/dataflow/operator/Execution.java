@@ -11,6 +11,7 @@ import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What the operators of one dataflow, or of one part of it with a shorter life, share: the environment and a memory
  * account. Closing it releases all memory that they reserved. Used by one thread at a time.

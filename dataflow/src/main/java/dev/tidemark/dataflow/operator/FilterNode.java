@@ -7,6 +7,7 @@ import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
+
 /** Passes the rows for which a predicate is true. */
 final class FilterNode extends LinearNode {
     private final Evaluator predicate;

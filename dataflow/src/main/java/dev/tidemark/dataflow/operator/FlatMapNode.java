@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -14,8 +16,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
 
 /** Appends the rows of a set-returning function to each input row. They are generated on demand. */
 final class FlatMapNode extends LinearNode {
@@ -50,7 +50,8 @@ final class FlatMapNode extends LinearNode {
     private Iterator<Update> expandRow(Update update, Execution execution) {
         Row row = update.row();
         if (ErrorRows.isError(row, inputWidth)) {
-            return List.of(new Update(ErrorRows.widen(row, width), update.diff())).iterator();
+            return List.of(new Update(ErrorRows.widen(row, width), update.diff()))
+                    .iterator();
         }
         Cancellation cancellation = execution.getEnvironment().getCancellation();
         return new AbstractIterator<>() {

@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -15,7 +16,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Iterators;
 
 /**
  * An operator whose output is a function of each group of input rows. It consumes its whole input, and then emits the

@@ -6,6 +6,7 @@ import dev.tidemark.core.codec.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The key columns of one join input.
  *

@@ -12,6 +12,7 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The row-level rules of one join. Any thread may use it.
  *
@@ -28,11 +29,16 @@ final class JoinMatcher {
 
     JoinMatcher(Plan.Join join) {
         kind = join.kind();
-        List<Boolean> nullsMatch = join.keys().stream().map(Plan.JoinKey::nullsMatch).toList();
+        List<Boolean> nullsMatch =
+                join.keys().stream().map(Plan.JoinKey::nullsMatch).toList();
         leftKeys = new JoinKeys(
-                join.keys().stream().map(Plan.JoinKey::leftColumn).toList(), nullsMatch, join.left().types().size());
+                join.keys().stream().map(Plan.JoinKey::leftColumn).toList(),
+                nullsMatch,
+                join.left().types().size());
         rightKeys = new JoinKeys(
-                join.keys().stream().map(Plan.JoinKey::rightColumn).toList(), nullsMatch, join.right().types().size());
+                join.keys().stream().map(Plan.JoinKey::rightColumn).toList(),
+                nullsMatch,
+                join.right().types().size());
         residual = join.residual() == null ? null : ExpressionCompiler.compile(join.residual());
         outputsPairs = kind == Plan.JoinKind.INNER || kind == Plan.JoinKind.LEFT;
         nullPadding = Row.of(new Object[rightKeys.rowWidth()]);
@@ -81,7 +87,8 @@ final class JoinMatcher {
      * @param changes holds all changes of the keys that it has, unless the join is an inner join
      * @param current the right rows after the changes; unused by an inner join
      */
-    void joinRightChanges(Update left, RowIndex changes, RowIndex current, StatementContext context, List<Update> output) {
+    void joinRightChanges(
+            Update left, RowIndex changes, RowIndex current, StatementContext context, List<Update> output) {
         Bytes key = encodeLeftKey(left.row());
         if (key == null) {
             return;
@@ -145,7 +152,8 @@ final class JoinMatcher {
     private boolean haveEqualKnownKeys(Row left, Row right) {
         for (int index = 0; index < leftKeys.columns().size(); index++) {
             Object value = right.get(rightKeys.columns().get(index));
-            if (!ErrorRows.UNKNOWN.equals(value) && Values.compare(left.get(leftKeys.columns().get(index)), value) != 0) {
+            if (!ErrorRows.UNKNOWN.equals(value)
+                    && Values.compare(left.get(leftKeys.columns().get(index)), value) != 0) {
                 return false;
             }
         }

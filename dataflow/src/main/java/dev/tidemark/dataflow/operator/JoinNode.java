@@ -4,6 +4,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
 import java.util.function.Supplier;
+
 /**
  * An inner, left, semi or anti join.
  *

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -13,8 +15,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 
 /**
  * Streams left rows past the right rows that they need.
@@ -203,7 +203,8 @@ final class JoinOperator implements Operator {
                 return null;
             }
             boolean hasUnknownKey = slice.samples().remove(JoinKeys.UNKNOWN_KEY) != null;
-            JoinRightState.Request request = right.requestCurrentRows(List.copyOf(slice.samples().values()), timestamp);
+            JoinRightState.Request request =
+                    right.requestCurrentRows(List.copyOf(slice.samples().values()), timestamp);
             RowIndex current = request.awaitRows();
             slice.samples()
                     .keySet()
@@ -252,7 +253,8 @@ final class JoinOperator implements Operator {
                     ? Cursors.EMPTY
                     : node.leftLookup()
                             .get()
-                            .lookUpRows(List.copyOf(samples.values()), matcher.getRightKeys(), afterTimestamp, execution);
+                            .lookUpRows(
+                                    List.copyOf(samples.values()), matcher.getRightKeys(), afterTimestamp, execution);
         }
 
         private UpdateCursor openAllLeftRows() {
@@ -262,8 +264,8 @@ final class JoinOperator implements Operator {
         }
 
         private UpdateCursor openBuckets(Iterator<RowBucket> buckets) {
-            return Cursors.fromIterator(
-                    Iterators.concat(Iterators.transform(buckets, bucket -> bucket.getEntries().iterator())));
+            return Cursors.fromIterator(Iterators.concat(
+                    Iterators.transform(buckets, bucket -> bucket.getEntries().iterator())));
         }
 
         void close() {

@@ -8,6 +8,7 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+
 /**
  * Provides the right rows that batches of left rows need.
  *
@@ -114,12 +115,14 @@ final class JoinRightState {
                 && input.indexed()
                 && (input.resumable() || !execution.isLive())
                 && (loadedKeys.size() > limits.maxJoinKeyCount()
-                        || (index.getEntryCount() > limits.maxJoinRowCount() && loadedKeys.size() > MIN_LOOKUP_KEY_COUNT));
+                        || (index.getEntryCount() > limits.maxJoinRowCount()
+                                && loadedKeys.size() > MIN_LOOKUP_KEY_COUNT));
     }
 
     /** Stops tracking single keys. No request may be open. */
     void changeStrategy(long timestamp) {
-        boolean mayBeSmall = input.resumable() && index.getEntryCount() <= execution.getLimits().maxJoinRowCount();
+        boolean mayBeSmall = input.resumable()
+                && index.getEntryCount() <= execution.getLimits().maxJoinRowCount();
         if (!(mayBeSmall && tryLoadAll(timestamp))) {
             switchToLookups();
         }

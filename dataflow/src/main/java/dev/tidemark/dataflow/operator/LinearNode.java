@@ -6,6 +6,7 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A stateless operator: it transforms loaded rows and changes alike, one row at a time. */
 abstract class LinearNode implements Node {
     private final Node input;

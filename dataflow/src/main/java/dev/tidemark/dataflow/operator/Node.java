@@ -3,6 +3,7 @@ package dev.tidemark.dataflow.operator;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
+
 /** A compiled operator, with the key columns by which it can be loaded fixed. Any thread may start it. */
 public interface Node {
     Operator start(Execution execution);

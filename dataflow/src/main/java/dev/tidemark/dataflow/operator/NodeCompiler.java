@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.base.Suppliers;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.Catalog;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import com.google.common.base.Suppliers;
 
 /** Chooses the operators for a plan. */
 public final class NodeCompiler {
@@ -44,20 +44,30 @@ public final class NodeCompiler {
     private Node compileOperator(Plan plan, List<Integer> keyColumns, boolean constant) {
         return switch (plan) {
             case Plan.Values values -> ConstantNode.compileValues(values);
-            case Plan.Input _ -> new ConstantNode(execution -> execution.getEnvironment().openInput());
+            case Plan.Input _ ->
+                new ConstantNode(execution -> execution.getEnvironment().openInput());
             case Plan.SystemScan scan -> ConstantNode.compileSystemScan(scan);
             case Plan.Scan scan -> compileScan(scan, keyColumns, access -> new ScanNode(access, null));
             case Plan.Filter filter ->
-                new FilterNode(compileInput(plan, keyColumns, constant), filter.predicate(), plan.types().size());
+                new FilterNode(
+                        compileInput(plan, keyColumns, constant),
+                        filter.predicate(),
+                        plan.types().size());
             case Plan.Project project ->
                 new ProjectNode(
-                        compileInput(plan, keyColumns, constant), project.expressions(), project.input().types().size());
+                        compileInput(plan, keyColumns, constant),
+                        project.expressions(),
+                        project.input().types().size());
             case Plan.FlatMap flatMap -> new FlatMapNode(compileInput(plan, keyColumns, constant), flatMap);
             case Plan.Ordinal ordinal ->
                 new OrdinalNode(
-                        compileInput(plan, keyColumns, constant), ordinal.sequenceId(), ordinal.input().types().size());
+                        compileInput(plan, keyColumns, constant),
+                        ordinal.sequenceId(),
+                        ordinal.input().types().size());
             case Plan.Union union ->
-                new UnionNode(union.inputs().stream().map(input -> compile(input, keyColumns, constant)).toList());
+                new UnionNode(union.inputs().stream()
+                        .map(input -> compile(input, keyColumns, constant))
+                        .toList());
             case Plan.Join join -> compileJoin(join, keyColumns, constant);
             case Plan.Aggregate aggregate -> compileAggregate(aggregate, keyColumns, constant);
             case Plan.TopK topK -> compileTopK(topK, keyColumns, constant);
@@ -69,7 +79,9 @@ public final class NodeCompiler {
     }
 
     private static List<Integer> mapToInput(Plan plan, List<Integer> keyColumns) {
-        return keyColumns.stream().map(column -> PlanAnalysis.findInputColumn(plan, column)).toList();
+        return keyColumns.stream()
+                .map(column -> PlanAnalysis.findInputColumn(plan, column))
+                .toList();
     }
 
     private Node compileScan(Plan.Scan scan, List<Integer> keyColumns, Function<TableAccess, Node> reader) {
@@ -82,14 +94,16 @@ public final class NodeCompiler {
         if (join.kind() == Plan.JoinKind.FULL) {
             return compile(PlanRewrites.expandFullJoin(join), keyColumns, constant);
         }
-        if (!keyColumns.isEmpty() && keyColumns.getFirst() >= join.left().types().size()) {
+        if (!keyColumns.isEmpty()
+                && keyColumns.getFirst() >= join.left().types().size()) {
             return compile(PlanRewrites.commuteInnerJoin(join), keyColumns, constant);
         }
         JoinInput right = compileJoinInput(join.right(), PlanAnalysis.listKeyColumns(join, false), constant);
         return new JoinNode(
                 new JoinMatcher(join),
                 compile(join.left(), keyColumns, constant),
-                Suppliers.memoize(() -> compileJoinInput(join.left(), PlanAnalysis.listKeyColumns(join, true), constant)),
+                Suppliers.memoize(
+                        () -> compileJoinInput(join.left(), PlanAnalysis.listKeyColumns(join, true), constant)),
                 right,
                 right.keyPositions().isEmpty() && PlanAnalysis.isSelective(join.right()),
                 PlanAnalysis.isConstant(join.right()));
@@ -117,7 +131,10 @@ public final class NodeCompiler {
             }
             Expression filter = input.getFilter();
             List<Expression> keys = input.substituteAll(layout.keys());
-            List<Integer> scanColumns = keyColumns.stream().map(keys::get).map(LinearPlan::findColumn).toList();
+            List<Integer> scanColumns = keyColumns.stream()
+                    .map(keys::get)
+                    .map(LinearPlan::findColumn)
+                    .toList();
             additiveRows = new ScanNode(
                     new TableAccess(catalog.getTable(scan.tableId()), scan.access(), filter, scanColumns),
                     new Accumulation(filter, keys, input.substituteAll(layout.sums())));
@@ -126,7 +143,10 @@ public final class NodeCompiler {
             List<Expression> columns = new ArrayList<>(layout.keys());
             columns.add(new Expression.Constant(1L, SqlType.INT8));
             columns.addAll(layout.sums());
-            additiveRows = new ProjectNode(compileInput(aggregate, keyColumns, constant), columns, input.outputs().size());
+            additiveRows = new ProjectNode(
+                    compileInput(aggregate, keyColumns, constant),
+                    columns,
+                    input.outputs().size());
         }
         return new ReduceNode(additiveRows, layout, layout.keys().size(), true);
     }
@@ -140,15 +160,18 @@ public final class NodeCompiler {
         RowWindow window = RowWindow.compile(topK);
         boolean ungrouped = topK.groupColumns().isEmpty();
         if (ungrouped && topK.input() instanceof Plan.Scan scan && !isPrimaryKeyScan(scan)) {
-            List<SortKey> order = RowOrder.appendColumns(topK.order(), catalog.getTable(scan.tableId()).primaryKey());
+            List<SortKey> order = RowOrder.appendColumns(
+                    topK.order(), catalog.getTable(scan.tableId()).primaryKey());
             Node input = compileScan(scan, keyColumns, access -> new TopRowsNode(access, order, window));
-            return new TopKNode(input, width, List.of(), order, window, topK.order().isEmpty(), true);
+            return new TopKNode(
+                    input, width, List.of(), order, window, topK.order().isEmpty(), true);
         }
         return new TopKNode(
                 compileInput(topK, keyColumns, constant),
                 width,
                 topK.groupColumns(),
-                RowOrder.appendColumns(topK.order(), IntStream.range(0, width).boxed().toList()),
+                RowOrder.appendColumns(
+                        topK.order(), IntStream.range(0, width).boxed().toList()),
                 window,
                 ungrouped && topK.order().isEmpty(),
                 false);

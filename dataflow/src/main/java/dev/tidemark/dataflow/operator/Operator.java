@@ -4,6 +4,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One execution of a {@link Node}.
  *

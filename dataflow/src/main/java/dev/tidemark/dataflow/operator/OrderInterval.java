@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Comparators;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
@@ -16,13 +17,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Comparators;
 
 /**
  * The rows of {@code table} that come after the row {@code after} and not after the row {@code last} in {@code order}.
  * A null row leaves that end open.
  */
-record OrderInterval(TableDefinition table, List<SortKey> order, @Nullable Row after, @Nullable Row last) {
+record OrderInterval(
+        TableDefinition table,
+        List<SortKey> order,
+        @Nullable Row after,
+        @Nullable Row last) {
     /** Returns the read of those rows of {@code selection} that lie in this interval. */
     ReadSpec restrict(ReadSpec selection) {
         List<Expression> conjuncts = new ArrayList<>();
@@ -51,7 +55,8 @@ record OrderInterval(TableDefinition table, List<SortKey> order, @Nullable Row a
             SqlType type = table.columns().get(key.column()).type();
             Expression column = new Expression.Column(key.column(), type);
             Expression value = new Expression.Constant(bound.get(key.column()), type);
-            conditions.add(new Expression.Not(new Expression.Comparison(ComparisonOperator.NOT_DISTINCT, column, value)));
+            conditions.add(
+                    new Expression.Not(new Expression.Comparison(ComparisonOperator.NOT_DISTINCT, column, value)));
             boolean followsIfOneIsNull = (bound.get(key.column()) == null) == key.nullsFirst();
             ComparisonOperator follows = key.descending() ? ComparisonOperator.LESS : ComparisonOperator.GREATER;
             results.add(new Expression.Coalesce(
@@ -68,7 +73,9 @@ record OrderInterval(TableDefinition table, List<SortKey> order, @Nullable Row a
         SortKey key = order.getFirst();
         Object value = bound.get(key.column());
         // An index has NULL last, so the rows up to an ascending bound are not contiguous if NULL sorts first.
-        boolean contiguous = key.descending() || !key.nullsFirst() || table.columns().get(key.column()).notNull();
+        boolean contiguous = key.descending()
+                || !key.nullsFirst()
+                || table.columns().get(key.column()).notNull();
         KeyCondition.Range range = value == null || !contiguous ? null : extendToSortColumn(condition, key.column());
         if (range == null) {
             return condition;
@@ -77,7 +84,9 @@ record OrderInterval(TableDefinition table, List<SortKey> order, @Nullable Row a
         return key.descending()
                 ? new KeyCondition.Range(range.columns(), Comparators.max(range.lower(), boundKey), range.upper())
                 : new KeyCondition.Range(
-                        range.columns(), range.lower(), Comparators.min(range.upper(), KeyCodec.getPrefixEnd(boundKey)));
+                        range.columns(),
+                        range.lower(),
+                        Comparators.min(range.upper(), KeyCodec.getPrefixEnd(boundKey)));
     }
 
     /** Returns {@code condition} as an index range in which only the last column, {@code sortColumn}, varies. */
@@ -86,14 +95,16 @@ record OrderInterval(TableDefinition table, List<SortKey> order, @Nullable Row a
             case KeyCondition.All _ -> createPrefixRange(List.of(), Bytes.EMPTY, sortColumn);
             case KeyCondition.Equal equal ->
                 equal.keys().size() == 1
-                        ? createPrefixRange(equal.columns(), equal.keys().iterator().next(), sortColumn)
+                        ? createPrefixRange(
+                                equal.columns(), equal.keys().iterator().next(), sortColumn)
                         : null;
             case KeyCondition.Range range -> range.columns().getLast() == sortColumn ? range : null;
         };
     }
 
     private KeyCondition.@Nullable Range createPrefixRange(List<Integer> prefixColumns, Bytes prefix, int sortColumn) {
-        List<Integer> columns = Stream.concat(prefixColumns.stream(), Stream.of(sortColumn)).toList();
+        List<Integer> columns =
+                Stream.concat(prefixColumns.stream(), Stream.of(sortColumn)).toList();
         return TableAccess.listIndexes(table).anyMatch(index -> Collections.indexOfSubList(index, columns) == 0)
                 ? new KeyCondition.Range(columns, prefix, KeyCodec.getPrefixEnd(prefix))
                 : null;

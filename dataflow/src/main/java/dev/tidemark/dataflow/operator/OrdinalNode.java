@@ -7,11 +7,11 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 
 /** Appends a unique number to each occurrence of a row, and retracts the same number with it. */
 record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) implements Node {
@@ -74,7 +74,8 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
         }
 
         private long addOccurrence(Row row) {
-            long ordinal = sequenceId == null ? ++counter : execution.getEnvironment().allocateSequenceValue(sequenceId);
+            long ordinal =
+                    sequenceId == null ? ++counter : execution.getEnvironment().allocateSequenceValue(sequenceId);
             if (execution.isLive()) {
                 execution.reserve(ENTRY_BYTES + row.getEncoded().length);
                 occurrences.compute(Bytes.wrap(row.getEncoded()), (_, previous) -> new Occurrence(ordinal, previous));

@@ -8,6 +8,7 @@ import dev.tidemark.sql.view.LinearPlan;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+
 /** Static properties of plans that decide how they are executed. */
 public final class PlanAnalysis {
     private final Catalog catalog;
@@ -50,7 +51,8 @@ public final class PlanAnalysis {
 
     /** Returns whether every scan of {@code plan} selects rows by equality, so that it is cheap to evaluate whole. */
     static boolean isSelective(Plan plan) {
-        return !containsNode(plan, node -> node instanceof Plan.Scan scan && !(scan.access() instanceof AccessPath.Equal));
+        return !containsNode(
+                plan, node -> node instanceof Plan.Scan scan && !(scan.access() instanceof AccessPath.Equal));
     }
 
     /** Returns whether two evaluations at one timestamp yield the same rows. */
@@ -79,7 +81,9 @@ public final class PlanAnalysis {
     }
 
     static List<Integer> listKeyColumns(Plan.Join join, boolean leftSide) {
-        return join.keys().stream().map(key -> leftSide ? key.leftColumn() : key.rightColumn()).toList();
+        return join.keys().stream()
+                .map(key -> leftSide ? key.leftColumn() : key.rightColumn())
+                .toList();
     }
 
     /** Returns whether loading by some of {@code candidates} costs only what it returns, in every table that it reads. */
@@ -103,17 +107,23 @@ public final class PlanAnalysis {
             case Plan.Join join -> findJoinKeyColumns(join, candidates, indexesEveryTable);
             case Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Aggregate _, Plan.TopK _ ->
                 findMappedKeyColumns(
-                        getInputs(plan).getFirst(), candidates, column -> findInputColumn(plan, column), indexesEveryTable);
+                        getInputs(plan).getFirst(),
+                        candidates,
+                        column -> findInputColumn(plan, column),
+                        indexesEveryTable);
         };
     }
 
     /** Returns the input column such that selecting on it is the same as selecting on the output {@code column}, or -1. */
     static int findInputColumn(Plan plan, int column) {
         return switch (plan) {
-            case Plan.Project project -> LinearPlan.findColumn(project.expressions().get(column));
+            case Plan.Project project ->
+                LinearPlan.findColumn(project.expressions().get(column));
             case Plan.FlatMap flatMap -> column < flatMap.input().types().size() ? column : -1;
             case Plan.Aggregate aggregate ->
-                column < aggregate.keys().size() ? LinearPlan.findColumn(aggregate.keys().get(column)) : -1;
+                column < aggregate.keys().size()
+                        ? LinearPlan.findColumn(aggregate.keys().get(column))
+                        : -1;
             case Plan.TopK topK -> topK.groupColumns().contains(column) ? column : -1;
             default -> column;
         };
@@ -122,7 +132,8 @@ public final class PlanAnalysis {
     private List<Integer> findMappedKeyColumns(
             Plan input, List<Integer> candidates, UnaryOperator<Integer> mapping, boolean indexesEveryTable) {
         List<Integer> mapped = candidates.stream().map(mapping).toList();
-        List<Integer> usable = mapped.stream().filter(column -> column >= 0).distinct().toList();
+        List<Integer> usable =
+                mapped.stream().filter(column -> column >= 0).distinct().toList();
         return findKeyColumns(input, usable, indexesEveryTable).stream()
                 .map(column -> candidates.get(mapped.indexOf(column)))
                 .toList();
@@ -142,7 +153,9 @@ public final class PlanAnalysis {
         List<Integer> columns = findKeyColumns(union.inputs().getFirst(), candidates, indexesEveryTable);
         return union.inputs().stream()
                         .skip(1)
-                        .allMatch(input -> findKeyColumns(input, columns, indexesEveryTable).size() == columns.size())
+                        .allMatch(input -> findKeyColumns(input, columns, indexesEveryTable)
+                                        .size()
+                                == columns.size())
                 ? columns
                 : List.of();
     }
@@ -153,8 +166,8 @@ public final class PlanAnalysis {
             return List.of();
         }
         int leftWidth = join.left().types().size();
-        List<Integer> columns =
-                findMappedKeyColumns(join.left(), candidates, column -> column < leftWidth ? column : -1, indexesEveryTable);
+        List<Integer> columns = findMappedKeyColumns(
+                join.left(), candidates, column -> column < leftWidth ? column : -1, indexesEveryTable);
         boolean swapped = columns.isEmpty() && join.kind() == Plan.JoinKind.INNER;
         if (swapped) {
             columns = findMappedKeyColumns(join.right(), candidates, column -> column - leftWidth, indexesEveryTable);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /** Rewrites of single plan nodes into equivalent plans that the operators execute better, or at all. */
 final class PlanRewrites {
     private PlanRewrites() {}
@@ -44,7 +45,8 @@ final class PlanRewrites {
     private static Expression swapColumns(Expression expression, Plan.Join join) {
         int leftWidth = join.left().types().size();
         int rightWidth = join.right().types().size();
-        return Expressions.remapColumns(expression, column -> column < leftWidth ? column + rightWidth : column - leftWidth);
+        return Expressions.remapColumns(
+                expression, column -> column < leftWidth ? column + rightWidth : column - leftWidth);
     }
 
     /**
@@ -64,7 +66,8 @@ final class PlanRewrites {
             return null;
         }
         return new Plan.Project(
-                new Plan.TopK(input.getFilteredSource(), List.of(), order, topK.limit(), topK.offset()), input.outputs());
+                new Plan.TopK(input.getFilteredSource(), List.of(), order, topK.limit(), topK.offset()),
+                input.outputs());
     }
 
     /**
@@ -104,7 +107,9 @@ final class PlanRewrites {
         boolean greatest = call.function().equals("max");
         List<Expression> arguments = input.substituteAll(call.arguments());
         Plan firstRow = new Plan.TopK(
-                input.addFilter(new Expression.Not(new Expression.IsNull(call.arguments().getFirst()))).getFilteredSource(),
+                input.addFilter(new Expression.Not(
+                                new Expression.IsNull(call.arguments().getFirst())))
+                        .getFilteredSource(),
                 List.of(),
                 List.of(new SortKey(LinearPlan.findColumn(arguments.getFirst()), greatest, greatest)),
                 new Expression.Constant(1L, SqlType.INT8),

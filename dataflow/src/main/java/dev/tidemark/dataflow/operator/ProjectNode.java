@@ -12,6 +12,7 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.view.LinearPlan;
 import java.util.List;
 import java.util.Objects;
+
 /** Evaluates a list of expressions for each row. */
 final class ProjectNode extends LinearNode {
     private final Evaluator projection;
@@ -21,7 +22,8 @@ final class ProjectNode extends LinearNode {
     ProjectNode(Node input, List<Expression> expressions, int inputWidth) {
         super(input);
         this.projection = ExpressionCompiler.compile(new Expression.Tuple(expressions, SqlType.RECORD));
-        this.sourceColumns = expressions.stream().mapToInt(LinearPlan::findColumn).toArray();
+        this.sourceColumns =
+                expressions.stream().mapToInt(LinearPlan::findColumn).toArray();
         this.inputWidth = inputWidth;
     }
 

@@ -9,6 +9,7 @@ import dev.tidemark.sql.view.AggregateLayout;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Computes aggregates from additive rows, whether replicas, a materialized view or a projection produced them.
  *
@@ -33,7 +34,10 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
         private final AggregateGroup.Shape shape;
 
         ReduceOperator(Execution execution) {
-            super(execution, input, IntStream.range(0, layout.groupWidth()).boxed().toList());
+            super(
+                    execution,
+                    input,
+                    IntStream.range(0, layout.groupWidth()).boxed().toList());
             shape = AggregateGroup.Shape.of(layout, keyWidth, monotonic && !execution.isLive());
         }
 
@@ -46,7 +50,8 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
         @Nullable
         Row findUngroupedError(Row row) {
             return ErrorRows.isError(row, inputWidth)
-                    ? ErrorRows.createPadded(row, layout.groupWidth(), layout.outputs().size(), ErrorRows.getError(row))
+                    ? ErrorRows.createPadded(
+                            row, layout.groupWidth(), layout.outputs().size(), ErrorRows.getError(row))
                     : null;
         }
 

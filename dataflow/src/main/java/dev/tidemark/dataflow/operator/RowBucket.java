@@ -2,10 +2,10 @@ package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 
 /**
  * The rows of a join input that have one key. Insertions only append; equal rows are merged once there is a retraction,

@@ -6,6 +6,7 @@ import dev.tidemark.core.Update;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+
 /** The rows of one join input by key. Closing it releases its memory reservation. */
 final class RowIndex implements AutoCloseable {
     private static final int BUCKET_BYTES = 160;

@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.math.LongMath;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -8,7 +9,6 @@ import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Plan;
 import org.jspecify.annotations.Nullable;
-import com.google.common.math.LongMath;
 
 /** The compiled OFFSET and LIMIT of a {@link Plan.TopK}. */
 record RowWindow(@Nullable Evaluator offset, @Nullable Evaluator limit) {

@@ -1,6 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
 import com.google.common.base.Preconditions;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.SqlError;
@@ -9,14 +8,13 @@ import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
-import org.jspecify.annotations.Nullable;
+
 /** The root of the operators of one execution. It separates the error rows from the result. */
 public final class RunningDataflow implements Dataflow {
     /** Further errors are kept in summary, so that an error in each of millions of rows needs no more memory. */
     private static final int MAX_DETAILED_ERROR_COUNT = 1024;
 
     private static final long NOT_STARTED = Long.MIN_VALUE;
-    
 
     private final Execution execution;
     private final Operator root;
@@ -46,7 +44,8 @@ public final class RunningDataflow implements Dataflow {
     @Override
     public UpdateCursor advance(long timestamp) {
         Preconditions.checkState(execution.isLive() && frontier != NOT_STARTED, "dataflow is not live");
-        Preconditions.checkArgument(timestamp >= frontier, "timestamp %s is before the frontier %s", timestamp, frontier);
+        Preconditions.checkArgument(
+                timestamp >= frontier, "timestamp %s is before the frontier %s", timestamp, frontier);
         long previous = frontier;
         frontier = timestamp;
         if (timestamp == previous) {
@@ -72,7 +71,7 @@ public final class RunningDataflow implements Dataflow {
     }
 
     private void addError(SqlError error, long diff) {
-        
+
         long knownCount = errors.getCount(error);
         SqlError summary = Accumulator.summarizeError(error);
         if (diff > 0) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Reads a stored table. Without an accumulation, the caller evaluates the scan's filter again, because replicas skip it
  * for primary keys and pass the rows for which it fails.
@@ -73,7 +74,9 @@ record ScanNode(TableAccess access, @Nullable Accumulation accumulation) impleme
         @Override
         public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
             ReadSpec spec = keys == null ? trackAllRows() : trackKeys(keys);
-            return AccessPathEvaluator.isEmpty(spec.condition()) ? Cursors.EMPTY : getSource().read(spec, timestamp);
+            return AccessPathEvaluator.isEmpty(spec.condition())
+                    ? Cursors.EMPTY
+                    : getSource().read(spec, timestamp);
         }
 
         @Override

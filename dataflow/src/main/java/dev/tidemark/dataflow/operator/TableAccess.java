@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Builds the {@link ReadSpec}s of one scan. Any thread may use it.
  *
@@ -47,7 +48,8 @@ final class TableAccess {
 
     /** Returns the columns of the primary key and of each index. */
     static Stream<List<Integer>> listIndexes(TableDefinition table) {
-        return Stream.concat(Stream.of(table.primaryKey()), table.indexes().stream().map(TableDefinition.Index::columns));
+        return Stream.concat(
+                Stream.of(table.primaryKey()), table.indexes().stream().map(TableDefinition.Index::columns));
     }
 
     /**
@@ -77,7 +79,8 @@ final class TableAccess {
     /** Returns the condition that selects the rows whose key columns equal one of {@code keys}. */
     KeyCondition.Equal createLookup(List<Row> keys, StatementContext context) {
         Set<Bytes> encodedKeys = HashSet.newHashSet(keys.size());
-        List<Integer> positions = lookupColumns.stream().map(keyColumns::indexOf).toList();
+        List<Integer> positions =
+                lookupColumns.stream().map(keyColumns::indexOf).toList();
         if (!positions.contains(-1)) {
             keys.forEach(key -> encodedKeys.add(KeyCodec.encodeColumns(key, positions)));
             return new KeyCondition.Equal(lookupColumns, encodedKeys);
@@ -102,8 +105,12 @@ final class TableAccess {
 
     /** A read of primary keys has no filter, so that the sequencer receives the rows that a concurrent write may make match. */
     ReadSpec createSpec(KeyCondition condition, StatementContext context) {
-        boolean byPrimaryKey = condition instanceof KeyCondition.Equal equal && equal.columns().equals(table.primaryKey());
+        boolean byPrimaryKey =
+                condition instanceof KeyCondition.Equal equal && equal.columns().equals(table.primaryKey());
         return new ReadSpec(
-                table.id(), condition, filter == null || byPrimaryKey ? null : Expressions.bindContext(filter, context), null);
+                table.id(),
+                condition,
+                filter == null || byPrimaryKey ? null : Expressions.bindContext(filter, context),
+                null);
     }
 }

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-import java.util.stream.IntStream;
-
 import com.google.common.base.Verify;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -18,7 +16,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps a window of the sorted rows of each group. A change costs the size of the window, whatever the size of the group.
  *
@@ -86,7 +86,9 @@ record TopKNode(
 
         /** A row that failed might have displaced any row of its group, so only the group columns remain known. */
         private Row widenError(Row errorRow) {
-            int[] columns = IntStream.range(0, width).map(column -> groupColumns.contains(column) ? column : -1).toArray();
+            int[] columns = IntStream.range(0, width)
+                    .map(column -> groupColumns.contains(column) ? column : -1)
+                    .toArray();
             return ErrorRows.project(errorRow, columns, ErrorRows.getError(errorRow));
         }
 

@@ -9,6 +9,7 @@ import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Reads a superset of the first rows of a scan in some order, for a {@link TopKNode} to choose from.
  *
@@ -40,7 +41,8 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
         TopRowsOperator(Execution execution, long limit) {
             this.execution = execution;
             this.source = execution.getEnvironment().getSource();
-            this.selection = access.createSpec(access.evaluateAccessPath(execution.getContext()), execution.getContext());
+            this.selection =
+                    access.createSpec(access.evaluateAccessPath(execution.getContext()), execution.getContext());
             this.limit = limit;
         }
 
@@ -58,8 +60,8 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
                 return Cursors.EMPTY;
             }
             ReadSpec tracked = createInterval(null, complete ? null : cutoff);
-            return Cursors.concatenate(
-                    List.of(countRows(source.readChanges(tracked, afterTimestamp, timestamp)), extendCutoff(timestamp)));
+            return Cursors.concatenate(List.of(
+                    countRows(source.readChanges(tracked, afterTimestamp, timestamp)), extendCutoff(timestamp)));
         }
 
         private boolean isEmpty() {
@@ -75,7 +77,8 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
         private UpdateCursor loadNextInterval(long timestamp) {
             Row previous = cutoff;
             RowOrder comparator = new RowOrder(order);
-            int hintCount = Math.toIntExact(limit - trackedRowCount + execution.getLimits().topRowsSlack());
+            int hintCount = Math.toIntExact(
+                    limit - trackedRowCount + execution.getLimits().topRowsSlack());
             List<Row> hints = new ArrayList<>();
             readTopRows(createInterval(previous, null), hintCount, timestamp).drain(update -> {
                 if (previous == null || comparator.compare(update.row(), previous) > 0) {
@@ -90,7 +93,8 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
 
         private UpdateCursor readTopRows(ReadSpec spec, long rowCount, long timestamp) {
             return source.read(
-                    new ReadSpec(spec.tableId(), spec.condition(), spec.filter(), new ReadSpec.TopRows(order, rowCount)),
+                    new ReadSpec(
+                            spec.tableId(), spec.condition(), spec.filter(), new ReadSpec.TopRows(order, rowCount)),
                     timestamp);
         }
 

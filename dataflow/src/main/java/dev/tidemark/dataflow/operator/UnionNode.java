@@ -7,11 +7,13 @@ import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 /** Concatenates its inputs, whose reads all start at once. */
 record UnionNode(List<Node> inputs) implements Node {
     @Override
     public Operator start(Execution execution) {
-        List<Operator> sources = inputs.stream().map(input -> input.start(execution)).toList();
+        List<Operator> sources =
+                inputs.stream().map(input -> input.start(execution)).toList();
         return new Operator() {
             @Override
             public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
+
 /** A sorted multiset of non-null values of one type. Equal values with different representations are separate entries. */
 final class ValueMultiset {
     private static final int ENTRY_BYTES = 96;
@@ -70,7 +71,8 @@ final class ValueMultiset {
 
     private boolean hasEqualNeighbor(Object value) {
         return !(value instanceof Long || value instanceof String)
-                && (Values.compare(value, counts.lowerKey(value)) == 0 || Values.compare(value, counts.higherKey(value)) == 0);
+                && (Values.compare(value, counts.lowerKey(value)) == 0
+                        || Values.compare(value, counts.higherKey(value)) == 0);
     }
 
     private void discardInnerValues(Execution memory) {
@@ -97,6 +99,7 @@ final class ValueMultiset {
         int comparison = Values.compare(left, right);
         return comparison != 0 || left.equals(right)
                 ? comparison
-                : Arrays.compareUnsigned(Row.of(left).getEncoded(), Row.of(right).getEncoded());
+                : Arrays.compareUnsigned(
+                        Row.of(left).getEncoded(), Row.of(right).getEncoded());
     }
 }

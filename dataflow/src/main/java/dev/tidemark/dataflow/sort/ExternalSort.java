@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.sort;
 
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.DataflowLimits;
@@ -11,7 +12,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Iterators;
 
 /** Sorts one stream of updates: in memory if it fits one run, and otherwise by merging runs from a temporary file. */
 public final class ExternalSort {

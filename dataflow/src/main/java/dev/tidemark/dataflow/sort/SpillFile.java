@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.sort;
 
+import com.google.common.collect.Iterators;
+import com.google.common.hash.Hashing;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -8,14 +10,12 @@ import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import com.google.common.collect.Iterators;
-import com.google.common.hash.Hashing;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 
 /** A temporary file of sorted runs. It is unlinked when it is opened, so it cannot outlive the process. */
 final class SpillFile implements AutoCloseable {
