@@ -1,8 +1,11 @@
 package dev.tidemark.workload;
 
+import dev.tidemark.workload.benchmark.CompareCommand;
+import dev.tidemark.workload.benchmark.RunMicroCommand;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.freight.InitFreightCommand;
 import dev.tidemark.workload.freight.RunFreightCommand;
+import dev.tidemark.workload.history.RunHistoryCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.SQLException;
@@ -14,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "tidemark workload",
         description = "Generate load and check the answers.",
-        subcommands = {WorkloadCommand.Init.class, WorkloadCommand.Run.class})
+        subcommands = {WorkloadCommand.Init.class, WorkloadCommand.Run.class, CompareCommand.class})
 public final class WorkloadCommand {
     private static final int EXIT_CODE_FAILURE = 3;
 
@@ -33,7 +36,12 @@ public final class WorkloadCommand {
     @Command(
             name = "run",
             description = "Run a workload and verify its results.",
-            subcommands = {RunFreightCommand.class, CommandLine.HelpCommand.class})
+            subcommands = {
+                RunFreightCommand.class,
+                RunHistoryCommand.class,
+                RunMicroCommand.class,
+                CommandLine.HelpCommand.class
+            })
     static final class Run {}
 
     public static void main(String[] arguments) {

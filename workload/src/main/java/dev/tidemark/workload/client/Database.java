@@ -24,6 +24,10 @@ public final class Database {
         }
     }
 
+    public ClusterUrl getUrl() {
+        return url;
+    }
+
     public Dialect getDialect() {
         return dialect;
     }

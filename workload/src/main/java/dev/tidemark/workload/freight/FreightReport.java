@@ -24,7 +24,7 @@ public record FreightReport(
         Dataset dataset,
         int sessions,
         Map<String, Map<String, LatencySummary>> phases,
-        List<HoldSweep.SweepResult> sweeps,
+        List<SweepResult> sweeps,
         ClientCounters.Snapshot counters,
         long unsentRequests,
         double generatorDelayP99Millis,
@@ -39,10 +39,8 @@ public record FreightReport(
         return summary;
     }
 
-    /** Returns the duration of the first sweep. */
-    public double findFirstSweepSeconds() {
-        return sweeps.getFirst().seconds();
-    }
+    /** The row count and duration of one sweep. */
+    public record SweepResult(long rowCount, double seconds, long unsentHoldUpdates) {}
 
     @Override
     public void printFigures(PrintStream output) {

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
+import dev.tidemark.workload.freight.FreightReport.SweepResult;
 import dev.tidemark.workload.load.ArrivalSchedule;
 import dev.tidemark.workload.load.ParallelCopy;
 import dev.tidemark.workload.load.Violations;
@@ -28,9 +29,6 @@ final class HoldSweep {
     private final Violations violations;
     private final long backdatedCount;
     private boolean prepared;
-
-    /** The row count and duration of one sweep. */
-    record SweepResult(long rowCount, double seconds, long unsentHoldUpdates) {}
 
     HoldSweep(Database database, RetryingClient client, Dataset dataset, Violations violations) {
         this.database = database;

@@ -5,6 +5,7 @@ import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.Dialect;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.load.ArrivalSchedule;
+import dev.tidemark.workload.load.CarrierLimit;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.CommonOptions;
 import dev.tidemark.workload.load.UrlOption;
@@ -71,13 +72,16 @@ public final class RunFreightCommand implements Callable<Integer> {
             RetryingClient expiryClient = pool.openClients(1, false).getFirst();
             List<RetryingClient> holdWriters =
                     pool.openClients(options.sweepCount > 0 ? options.getHoldWriterCount() : 0, false);
-            List<HoldSweep.SweepResult> sweeps = new ArrayList<>();
+            List<FreightReport.SweepResult> sweeps = new ArrayList<>();
             SplittableRandom seeds = new SplittableRandom(common.seed);
             OpenLoop load = new OpenLoop(recorder, violations);
             long unsentCount;
             double generatorCores;
-            try (ProgressReporter progress =
-                    new ProgressReporter(recorder, database.getCounters(), violations, options.latencyCsvFile)) {
+            try (CarrierLimit _ =
+                            CarrierLimit.ofRequestRate(options.getCorrectionRate() * (1 + options.readsPerCorrection)
+                                    + options.getIngestRate() / 10);
+                    ProgressReporter progress = new ProgressReporter(
+                            recorder, database.getCounters(), violations, options.latencyCsvFile)) {
                 progress.startReporting();
                 try {
                     groups.forEach(group -> startSessions(load, group, seeds));

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Runs tasks on virtual threads, and rethrows the first failure when they are awaited. Confined to one thread. */
+/** Runs each task on its own thread, and rethrows the first failure when they are awaited. Confined to one thread. */
 public final class TaskGroup {
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
@@ -18,8 +18,18 @@ public final class TaskGroup {
         void run() throws Exception;
     }
 
+    /** Starts a task that mostly waits, on a virtual thread. */
     public void startTask(Task task) {
-        threads.add(Thread.startVirtualThread(() -> {
+        startThread(Thread.ofVirtual(), task);
+    }
+
+    /** Starts a task that would occupy a carrier thread and so delay the virtual threads. */
+    public void startCpuBoundTask(Task task) {
+        startThread(Thread.ofPlatform().daemon(), task);
+    }
+
+    private void startThread(Thread.Builder builder, Task task) {
+        threads.add(builder.start(() -> {
             try {
                 task.run();
             } catch (Throwable e) {

@@ -1,5 +1,6 @@
 package dev.tidemark.workload.load;
 
+import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +20,7 @@ public final class Violations {
     public synchronized void report(String check, String format, @Nullable Object... arguments) {
         if (counts.merge(check, 1L, Long::sum) <= MAX_MESSAGES_PER_CHECK) {
             String message = check + ": " + String.format(Locale.ROOT, format, arguments);
-            messages.add(com.google.common.base.Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."));
+            messages.add(Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."));
         }
     }
 

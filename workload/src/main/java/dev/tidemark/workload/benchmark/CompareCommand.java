@@ -1,0 +1,199 @@
+package dev.tidemark.workload.benchmark;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import dev.tidemark.workload.benchmark.ComparisonReport.Row;
+import dev.tidemark.workload.client.ClusterUrl;
+import dev.tidemark.workload.client.Database;
+import dev.tidemark.workload.client.Dialect;
+import dev.tidemark.workload.cluster.ClusterOptions;
+import dev.tidemark.workload.cluster.PostgresCluster;
+import dev.tidemark.workload.cluster.TidemarkCluster;
+import dev.tidemark.workload.freight.FreightReport;
+import dev.tidemark.workload.load.CommonOptions;
+import dev.tidemark.workload.load.Violations;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code workload compare}: starts both databases, measures them alternately, and prints a table. */
+@Command(
+        name = "compare",
+        sortOptions = false,
+        description = "Start Tidemark and a PostgreSQL primary with two quorum standbys, and measure them alternately.")
+public final class CompareCommand implements Callable<Integer> {
+    private static final int POSTGRES_PORT_OFFSET = 495;
+    private static final int STANDBY_COUNT = 2;
+
+    @Mixin
+    ClusterOptions clusterOptions = new ClusterOptions();
+
+    @Mixin
+    CommonOptions common = new CommonOptions();
+
+    @Mixin
+    MicroOptions options = new MicroOptions();
+
+    @Option(
+            names = "--parts",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Some of ${COMPLETION-CANDIDATES} (default: all).")
+    List<Part> parts = List.of(Part.values());
+
+    @Option(names = "--scale", description = "Size of the freight tables (default: ${DEFAULT-VALUE}).")
+    double scale = 0.33;
+
+    @Option(names = "--repeats", description = "Runs of each measure on each server (default: ${DEFAULT-VALUE}).")
+    int repeatCount = 3;
+
+    @Option(
+            names = "--sessions",
+            split = ",",
+            paramLabel = "COUNT",
+            description =
+                    "Session counts to try; each server repeats a microbenchmark with its best (default: ${DEFAULT-VALUE}).")
+    List<Integer> sessionCounts = List.of(32, 256, 1024);
+
+    @Option(names = "--tidemark-sessions", description = "Sessions of freight on Tidemark (default: ${DEFAULT-VALUE}).")
+    int tidemarkSessionCount = 2500;
+
+    @Option(
+            names = "--postgres-sessions",
+            description = "Sessions of freight on PostgreSQL (default: ${DEFAULT-VALUE}).")
+    int postgresSessionCount = 128;
+
+    private final Violations violations = new Violations();
+    private final List<Row> rows = new ArrayList<>();
+
+    /** The groups of rows in the table. */
+    enum Part {
+        MICRO,
+        SWEEP,
+        RATE
+    }
+
+    private record Server(Dialect dialect, MicroRunner micro, FreightRunner freight) {}
+
+    @Override
+    public Integer call() throws SQLException, IOException {
+        options.validateRanges(sessionCounts);
+        checkArgument(repeatCount > 0, "--repeats must be positive, but is %s", repeatCount);
+        Path postgresDirectory = options.findPostgresDirectory();
+        clusterOptions.createDataDirectory();
+        try (TidemarkCluster tidemark = new TidemarkCluster(clusterOptions, Map.of());
+                PostgresCluster postgres = new PostgresCluster(
+                        postgresDirectory,
+                        clusterOptions.dataDirectory.resolve("postgres"),
+                        clusterOptions.basePort + POSTGRES_PORT_OFFSET)) {
+            tidemark.createCluster(List.of());
+            List<Server> servers = List.of(
+                    connectToServer(tidemark.readUrl(), tidemarkSessionCount),
+                    connectToServer(postgres.createCluster(STANDBY_COUNT), postgresSessionCount));
+            for (Part part : parts) {
+                switch (part) {
+                    case MICRO -> compareMicrobenchmarks(servers);
+                    case SWEEP -> compareSweeps(servers);
+                    case RATE -> compareRates(servers);
+                }
+            }
+        }
+        return new ComparisonReport(rows, violations.getMessages()).printReport(System.out, common.json);
+    }
+
+    private Server connectToServer(String url, int freightSessionCount) throws SQLException {
+        Database database = new Database(ClusterUrl.parse(url));
+        return new Server(
+                database.getDialect(),
+                new MicroRunner(database, options, violations),
+                new FreightRunner(url, scale, freightSessionCount, options, violations));
+    }
+
+    private void compareMicrobenchmarks(List<Server> servers) throws SQLException, IOException {
+        for (Server server : servers) {
+            server.micro.loadCounters();
+        }
+        for (Microbenchmark benchmark : options.benchmarks) {
+            for (ClientKind client : Iterables.filter(options.clients, kind -> kind.supportsBenchmark(benchmark))) {
+                List<Integer> bestCounts = new ArrayList<>();
+                for (Server server : servers) {
+                    bestCounts.add(findBestSessionCount(server, benchmark, client));
+                }
+                Row row = addRow(
+                        "%s (%s; %d and %d sessions)"
+                                .formatted(
+                                        benchmark.title,
+                                        client.name().toLowerCase(Locale.ROOT),
+                                        bestCounts.getFirst(),
+                                        bestCounts.getLast()),
+                        benchmark.getUnit());
+                for (int run = 0; run < repeatCount * servers.size(); run++) {
+                    int index = run % servers.size();
+                    Trial trial = options.createTrial(
+                            benchmark, client, bestCounts.get(index), common.seed + 1 + run / servers.size());
+                    row.addValue(
+                            servers.get(index).dialect,
+                            servers.get(index).micro.runTrial(trial).throughput());
+                }
+            }
+        }
+    }
+
+    private int findBestSessionCount(Server server, Microbenchmark benchmark, ClientKind client)
+            throws SQLException, IOException {
+        if (sessionCounts.size() == 1) {
+            return sessionCounts.getFirst();
+        }
+        List<MicroRunner.TrialResult> results = new ArrayList<>();
+        for (int sessionCount : sessionCounts) {
+            results.add(server.micro.runTrial(options.createTrial(benchmark, client, sessionCount, common.seed)));
+        }
+        return Collections.max(results, Comparator.comparingDouble(MicroRunner.TrialResult::throughput))
+                .sessions();
+    }
+
+    private void compareSweeps(List<Server> servers) throws SQLException, IOException {
+        Row latency = addRow("Hold writers' p99 during a sweep", "ms");
+        Row duration = addRow("Sweep duration, with the same indexes and no views", "s");
+        for (Server server : servers) {
+            server.freight.loadDataset(false);
+        }
+        for (int repeat = 0; repeat < repeatCount; repeat++) {
+            for (Server server : servers) {
+                FreightReport report = server.freight.runSweep(common.seed + repeat);
+                latency.addValue(
+                        server.dialect,
+                        report.getLatency("sweep", "hold_update").p99Millis());
+                duration.addValue(server.dialect, report.sweeps().getFirst().seconds());
+            }
+        }
+    }
+
+    private void compareRates(List<Server> servers) throws SQLException, IOException {
+        Row row = addRow("Highest freight rate with a correction p99 of 20 ms", "corrections/s");
+        for (Server server : servers) {
+            server.freight.loadDataset(true);
+        }
+        for (int repeat = 0; repeat < repeatCount; repeat++) {
+            for (Server server : servers) {
+                row.addValue(server.dialect, server.freight.findHighestRate(common.seed + repeat));
+            }
+        }
+    }
+
+    private Row addRow(String work, String unit) {
+        rows.add(new Row(work, unit));
+        return rows.getLast();
+    }
+}

@@ -1,0 +1,75 @@
+package dev.tidemark.workload.benchmark;
+
+import dev.tidemark.workload.client.Database;
+import dev.tidemark.workload.client.ErrorClass;
+import dev.tidemark.workload.client.RetryingClient;
+import dev.tidemark.workload.client.Sql;
+import dev.tidemark.workload.client.StatementResult;
+import dev.tidemark.workload.load.CarrierLimit;
+import dev.tidemark.workload.load.ClientPool;
+import dev.tidemark.workload.load.LatencySummary;
+import dev.tidemark.workload.load.TaskGroup;
+import dev.tidemark.workload.load.Violations;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/** Runs a trial with one virtual thread and one JDBC connection per session. */
+record JdbcDriver(Database database, Trial trial, Violations violations) {
+    Trial.Measurement measureTrial() throws SQLException {
+        Histogram latencies = new ConcurrentHistogram(2);
+        LongAdder requestCount = new LongAdder();
+        SplittableRandom seeds = new SplittableRandom(trial.seed());
+        try (ClientPool pool = new ClientPool(database, Database.BULK_TIMEOUT);
+                CarrierLimit _ = CarrierLimit.ofCoreFraction(0.25)) {
+            List<RetryingClient> clients =
+                    pool.openClients(trial.sessionCount(), trial.benchmark() == Microbenchmark.ATOMIC_BATCH);
+            long startNanos = System.nanoTime() + trial.warmup().toNanos();
+            long endNanos = startNanos + trial.duration().toNanos();
+            TaskGroup tasks = new TaskGroup();
+            for (int index = 0; index < clients.size(); index++) {
+                RetryingClient client = clients.get(index);
+                RequestGenerator generator = new RequestGenerator(trial, index, seeds.split());
+                tasks.startTask(() -> {
+                    while (System.nanoTime() < endNanos && !tasks.hasFailed()) {
+                        Sql request = generator.createRequest();
+                        long sendNanos = System.nanoTime();
+                        sendRequest(client, request);
+                        long nowNanos = System.nanoTime();
+                        requestCount.increment();
+                        if (nowNanos >= startNanos && nowNanos < endNanos) {
+                            latencies.recordValue(TimeUnit.NANOSECONDS.toMicros(nowNanos - sendNanos));
+                        }
+                    }
+                });
+            }
+            tasks.awaitTasks();
+        }
+        return new Trial.Measurement(
+                requestCount.sum(),
+                LatencySummary.summarize(latencies, trial.duration().toMillis() / 1e3));
+    }
+
+    /** Sends no request id, so that both servers get the same statements. An unknown outcome ends the trial. */
+    private void sendRequest(RetryingClient client, Sql request) throws SQLException {
+        List<StatementResult> results = client.callWithRetries(session -> {
+            try {
+                return session.execute(request);
+            } catch (SQLException e) {
+                boolean mayHaveCommitted = ErrorClass.classifyError(e) == ErrorClass.UNKNOWN_OUTCOME
+                        || trial.benchmark() == Microbenchmark.SPLIT_PIPELINE;
+                throw mayHaveCommitted
+                        ? new SQLException("cannot retry after " + ErrorClass.describeError(e), "XX000", e)
+                        : e;
+            }
+        });
+        for (StatementResult result : results) {
+            violations.checkEquals(
+                    "row_count", trial.benchmark(), trial.benchmark().rowsPerStatement, result.rowCount());
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tidemark.workload.benchmark;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.tidemark.workload.cluster.PostgresCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that {@code run micro} and {@code compare} share. */
+final class MicroOptions {
+    @Option(
+            names = "--benchmarks",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Some of ${COMPLETION-CANDIDATES} (default: all).")
+    List<Microbenchmark> benchmarks = List.of(Microbenchmark.values());
+
+    @Option(
+            names = "--clients",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Some of ${COMPLETION-CANDIDATES} (default: the first).")
+    List<ClientKind> clients = List.of(ClientKind.JDBC_PREPARED);
+
+    @Option(names = "--rows", description = "Rows of the table that is updated and read (default: ${DEFAULT-VALUE}).")
+    int rowCount = 10_000_000;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            description = "Measured time of each run (default: ${DEFAULT-VALUE}).")
+    int durationSeconds = 10;
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "SECONDS",
+            description = "Unmeasured time before it (default: ${DEFAULT-VALUE}).")
+    int warmupSeconds = 3;
+
+    @Option(
+            names = "--postgres-bin",
+            paramLabel = "DIRECTORY",
+            description = "The PostgreSQL programs (default: $TIDEMARK_POSTGRES_BIN, or the PATH).")
+    @Nullable
+    Path postgresDirectory;
+
+    void validateRanges(List<Integer> sessionCounts) {
+        checkArgument(rowCount >= 1000, "--rows must be at least 1000, but is %s", rowCount);
+        checkArgument(
+                durationSeconds > 0 && warmupSeconds >= 0,
+                "--duration must be positive, and --warmup must not be negative");
+        checkArgument(Collections.min(sessionCounts) > 0, "--sessions must be positive, but is %s", sessionCounts);
+    }
+
+    Path findPostgresDirectory() {
+        return Optional.ofNullable(postgresDirectory)
+                .or(PostgresCluster::findBinaryDirectory)
+                .orElseThrow(() -> new IllegalArgumentException("initdb is not on the PATH; set --postgres-bin"));
+    }
+
+    Trial createTrial(Microbenchmark benchmark, ClientKind client, int sessionCount, long seed) {
+        return new Trial(
+                benchmark,
+                client,
+                sessionCount,
+                rowCount,
+                Duration.ofSeconds(warmupSeconds),
+                Duration.ofSeconds(durationSeconds),
+                seed);
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tidemark.workload.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** The options of a temporary cluster that a command creates for itself. */
+public final class ClusterOptions {
+    @Option(
+            names = "--data-dir",
+            required = true,
+            paramLabel = "DIRECTORY",
+            description = "A new or empty directory for a temporary local cluster.")
+    public Path dataDirectory = Path.of("");
+
+    @Option(names = "--nodes", description = "Nodes of that cluster (default: ${DEFAULT-VALUE}).")
+    public int nodeCount = 5;
+
+    @Option(names = "--base-port", description = "First of 500 loopback ports for it (default: ${DEFAULT-VALUE}).")
+    public int basePort = 16_000;
+
+    @Option(
+            names = "--cluster-option",
+            paramLabel = "ARGUMENT",
+            description = "A further argument of `cluster start`, such as --cluster-option=--memory-mb=8000.")
+    public List<String> startArguments = new ArrayList<>();
+
+    @Option(names = "--launcher", paramLabel = "FILE", description = "The tidemark script (default: ${DEFAULT-VALUE}).")
+    public Path launcher = Path.of(System.getProperty("tidemark.home", "."), "bin", "tidemark");
+
+    /** Creates the data directory. One that has contents is refused, because the command destroys data in it. */
+    public void createDataDirectory() throws IOException {
+        checkArgument(nodeCount > 0, "--nodes must be positive, but is %s", nodeCount);
+        checkArgument(Files.isExecutable(launcher), "--launcher %s is not an executable file", launcher);
+        dataDirectory = Files.createDirectories(dataDirectory).toRealPath();
+        try (Stream<Path> entries = Files.list(dataDirectory)) {
+            checkArgument(entries.findAny().isEmpty(), "--data-dir %s is not empty", dataDirectory);
+        }
+    }
+}

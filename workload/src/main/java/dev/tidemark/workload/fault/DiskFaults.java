@@ -1,0 +1,69 @@
+package dev.tidemark.workload.fault;
+
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.tidemark.workload.cluster.Subprocess;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Changes the data directory of a stopped node. */
+final class DiskFaults {
+    private static final int CORRUPTED_FILE_COUNT = 3;
+
+    private DiskFaults() {}
+
+    static void emptyDirectory(Path directory) throws IOException {
+        MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    static void copyDirectory(Path source, Path target) throws IOException {
+        Subprocess.runCommand("cp", "-a", source.toString(), target.toString());
+    }
+
+    /** Moves {@code replacement} to the path of {@code directory}, whose contents are lost. */
+    static void replaceDirectory(Path directory, Path replacement) throws IOException {
+        emptyDirectory(directory);
+        Files.move(replacement, directory, StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    /** Truncates a few random files or inverts a byte in them, and returns what it did. */
+    static List<String> corruptFiles(Path directory, RandomGenerator random) throws IOException {
+        List<Path> files;
+        try (Stream<Path> paths = Files.walk(directory)) {
+            files = paths.filter(
+                            path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                    .sorted()
+                    .collect(Collectors.toCollection(ArrayList::new));
+        }
+        Collections.shuffle(files, random);
+        List<String> changes = new ArrayList<>();
+        for (Path path : Iterables.limit(files, CORRUPTED_FILE_COUNT)) {
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                // Low offsets are more likely, because the end of a preallocated file holds no data.
+                long offset = (long) (Math.pow(random.nextDouble(), 3) * file.length());
+                boolean truncate = random.nextInt(3) == 0;
+                if (truncate) {
+                    file.setLength(offset);
+                } else {
+                    file.seek(offset);
+                    int value = file.read();
+                    file.seek(offset);
+                    file.write(~value);
+                }
+                changes.add((truncate ? "truncated " : "inverted a byte of ") + directory.relativize(path) + " at "
+                        + offset);
+            }
+        }
+        return changes;
+    }
+}

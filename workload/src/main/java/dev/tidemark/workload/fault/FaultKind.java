@@ -1,0 +1,62 @@
+package dev.tidemark.workload.fault;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+
+/** The faults that can be injected. One is active at a time, and the cluster must recover before the next. */
+public enum FaultKind {
+    /** SIGKILL, then a restart. */
+    KILL,
+    /** SIGSTOP, then SIGCONT. */
+    PAUSE,
+    /** An orderly stop, then a restart. */
+    RESTART,
+    /** SIGKILL of the largest minority of the log replicas. */
+    KILL_MINORITY,
+    /** SIGKILL of every node. */
+    KILL_ALL,
+    /** A restart with an empty data directory. */
+    EMPTY_DISK,
+    /** A restart with an earlier copy of the data directory. */
+    OLD_DISK,
+    /** A restart after bytes of several files were inverted, or files were truncated. */
+    CORRUPT_DISK,
+    /** One node exchanges no traffic with the others. */
+    PARTITION,
+    /** One node only sends, or only receives. */
+    ONE_WAY_PARTITION,
+    /** Two nodes cannot reach each other, but both reach the rest. */
+    PARTIAL_PARTITION,
+    /** Each fsync of one node takes 50 to 500 ms. */
+    SLOW_DISK,
+    /** Each fsync of one node fails with EIO or ENOSPC. */
+    FAILED_DISK,
+    /** One node's wall clock jumps forward or backward by up to 10 minutes, and later back. */
+    CLOCK_JUMP,
+    /** A node with the worker and log roles is added, and then drained. */
+    MEMBERSHIP;
+
+    static final Set<FaultKind> NETWORK_KINDS = Sets.immutableEnumSet(PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION);
+    static final Set<FaultKind> SYSCALL_KINDS = Sets.immutableEnumSet(SLOW_DISK, FAILED_DISK, CLOCK_JUMP);
+
+    /** Parses a comma-separated list of names in either case, or {@code all}, or {@code none}. */
+    public static Set<FaultKind> parseKinds(String names) {
+        if (names.equals("all") || names.equals("none")) {
+            return names.equals("all") ? EnumSet.allOf(FaultKind.class) : EnumSet.noneOf(FaultKind.class);
+        }
+        Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
+        for (String name : Splitter.on(',').split(names)) {
+            kinds.add(Arrays.stream(values())
+                    .filter(kind -> kind.name().equalsIgnoreCase(name))
+                    .findFirst()
+                    .orElseThrow(() ->
+                            new IllegalArgumentException("unknown fault '" + name + "'; expected all, none or some of "
+                                    + Arrays.toString(values()).toLowerCase(Locale.ROOT))));
+        }
+        return kinds;
+    }
+}

@@ -1,0 +1,193 @@
+package dev.tidemark.workload.fault;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.workload.cluster.ClusterOptions;
+import dev.tidemark.workload.cluster.NodeStatus;
+import dev.tidemark.workload.cluster.Subprocess;
+import dev.tidemark.workload.cluster.TidemarkCluster;
+import dev.tidemark.workload.fault.ProxyNetwork.Link;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** A temporary cluster with the means to inject faults into it. Confined to one thread. */
+public final class FaultyCluster implements AutoCloseable {
+    private static final int PROXY_PORT_OFFSET = 350;
+    private static final int MAX_PROXIED_NODE_COUNT = 12;
+    private static final int EIO = 5;
+    private static final int ENOSPC = 28;
+    private static final Duration OLD_DISK_AGE = Duration.ofSeconds(6);
+
+    private final ClusterOptions options;
+    private final Set<FaultKind> kinds;
+    private final SyscallFaults syscalls;
+    private final ProxyNetwork network = new ProxyNetwork();
+    private final TidemarkCluster cluster;
+
+    /** Ends a fault. Nodes that are down are restarted afterward. */
+    interface Repair {
+        void repairFault() throws IOException;
+    }
+
+    /** Prepares the directory for a cluster that supports {@code kinds}; {@link #startCluster} starts it. */
+    public FaultyCluster(ClusterOptions options, Set<FaultKind> kinds) throws IOException {
+        checkArgument(
+                kinds.isEmpty() || options.nodeCount >= 3,
+                "faults need at least 3 nodes, but --nodes is %s",
+                options.nodeCount);
+        checkArgument(
+                Collections.disjoint(kinds, FaultKind.NETWORK_KINDS) || options.nodeCount <= MAX_PROXIED_NODE_COUNT,
+                "partitions support at most %s nodes, but --nodes is %s",
+                MAX_PROXIED_NODE_COUNT,
+                options.nodeCount);
+        options.createDataDirectory();
+        this.options = options;
+        this.kinds = kinds;
+        syscalls = new SyscallFaults(options.dataDirectory);
+        cluster = new TidemarkCluster(
+                options, Collections.disjoint(kinds, FaultKind.SYSCALL_KINDS) ? Map.of() : syscalls.buildLibrary());
+    }
+
+    /** Starts the nodes and returns the cluster's URL. */
+    public String startCluster() throws IOException {
+        cluster.createCluster(Collections.disjoint(kinds, FaultKind.NETWORK_KINDS) ? List.of() : startProxies());
+        return cluster.readUrl();
+    }
+
+    /** Returns the arguments that make each node reach its peers through the proxies. */
+    private List<String> startProxies() throws IOException {
+        List<String> arguments = new ArrayList<>();
+        int proxyPort = options.basePort + PROXY_PORT_OFFSET;
+        for (int source = 1; source <= options.nodeCount; source++) {
+            StringJoiner routes = new StringJoiner(",", "--set=" + source + ":peer-routes=", "");
+            for (int target = 1; target <= options.nodeCount; target++) {
+                if (source != target) {
+                    int rpcPort = TidemarkCluster.getRpcPort(options, target);
+                    routes.add("127.0.0.1:" + rpcPort + "=127.0.0.1:"
+                            + network.startProxy(
+                                    new Link(String.valueOf(source), String.valueOf(target)), proxyPort++, rpcPort));
+                }
+            }
+            arguments.add(routes.toString());
+        }
+        return arguments;
+    }
+
+    Set<FaultKind> getKinds() {
+        return kinds;
+    }
+
+    List<NodeStatus> readNodes() throws IOException {
+        return cluster.readNodes();
+    }
+
+    void startStoppedNodes() throws IOException {
+        cluster.runClusterCommand("start", "--no-wait");
+    }
+
+    /** Injects a fault into {@code targets}, which are among {@code nodes}. */
+    Repair injectFault(FaultKind kind, List<NodeStatus> targets, List<NodeStatus> nodes, RandomGenerator random)
+            throws IOException {
+        NodeStatus node = targets.getFirst();
+        Path dataDirectory = Path.of(node.dataDir()).toRealPath();
+        checkState(
+                dataDirectory.startsWith(options.dataDirectory),
+                "data directory %s of node %s is outside --data-dir",
+                dataDirectory,
+                node.id());
+        return switch (kind) {
+            case KILL, KILL_MINORITY, KILL_ALL -> killNodes(targets, () -> {});
+            case EMPTY_DISK -> killNodes(targets, () -> DiskFaults.emptyDirectory(dataDirectory));
+            case CORRUPT_DISK ->
+                killNodes(
+                        targets,
+                        () -> System.err.println(
+                                "node " + node.id() + ": " + DiskFaults.corruptFiles(dataDirectory, random)));
+            case OLD_DISK -> {
+                Path copy = options.dataDirectory.resolve("old-disk");
+                killNodes(targets, () -> DiskFaults.copyDirectory(dataDirectory, copy))
+                        .repairFault();
+                startStoppedNodes();
+                Uninterruptibles.sleepUninterruptibly(OLD_DISK_AGE);
+                yield killNodes(
+                        readNodes().stream()
+                                .filter(current -> current.id().equals(node.id()))
+                                .toList(),
+                        () -> DiskFaults.replaceDirectory(dataDirectory, copy));
+            }
+            case PAUSE -> {
+                Subprocess.runCommand("kill", "-STOP", String.valueOf(node.requirePid()));
+                yield () -> Subprocess.runCommand("kill", "-CONT", String.valueOf(node.requirePid()));
+            }
+            case RESTART -> {
+                cluster.runClusterCommand("stop", "--node", node.id());
+                yield () -> {};
+            }
+            case PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION -> {
+                network.blockLinks(selectLinks(kind, targets, nodes, random));
+                yield network::unblockLinks;
+            }
+            case SLOW_DISK -> {
+                syscalls.delaySyncs(node.requirePid(), Duration.ofMillis(random.nextInt(50, 500)));
+                yield syscalls::clearFault;
+            }
+            case FAILED_DISK -> {
+                syscalls.failSyncs(node.requirePid(), random.nextBoolean() ? EIO : ENOSPC);
+                yield syscalls::clearFault;
+            }
+            case CLOCK_JUMP -> {
+                syscalls.shiftClock(node.requirePid(), (random.nextBoolean() ? 1 : -1) * random.nextLong(1, 600));
+                yield syscalls::clearFault;
+            }
+            case MEMBERSHIP -> {
+                cluster.runClusterCommand("add-node", "--roles", "worker,log");
+                String addedId = readNodes().getLast().id();
+                yield () -> cluster.runClusterCommand("drain", addedId);
+            }
+        };
+    }
+
+    private static List<Link> selectLinks(
+            FaultKind kind, List<NodeStatus> targets, List<NodeStatus> nodes, RandomGenerator random) {
+        List<NodeStatus> peers = kind == FaultKind.PARTIAL_PARTITION ? List.of(targets.getLast()) : nodes;
+        List<Link> outbound = peers.stream()
+                .map(peer -> new Link(targets.getFirst().id(), peer.id()))
+                .toList();
+        List<Link> inbound = outbound.stream().map(Link::reverseDirection).toList();
+        if (kind == FaultKind.ONE_WAY_PARTITION) {
+            return random.nextBoolean() ? outbound : inbound;
+        }
+        return Stream.concat(outbound.stream(), inbound.stream()).toList();
+    }
+
+    /** Sends SIGKILL to the nodes, waits until they have exited, and returns {@code repair}. */
+    private static Repair killNodes(List<NodeStatus> nodes, Repair repair) {
+        List<ProcessHandle> processes = nodes.stream()
+                .map(NodeStatus::pid)
+                .filter(Objects::nonNull)
+                .flatMap(pid -> ProcessHandle.of(pid).stream())
+                .toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+        return repair;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (network) {
+            cluster.close();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tidemark.workload.history;
+
+import dev.tidemark.workload.client.Sql;
+import dev.tidemark.workload.client.StatementResult;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What a client saw of one transaction.
+ *
+ * @param lowerBound the highest timestamp that any session had received before this transaction was sent, or the
+ *     timestamp of the preceding transaction of its pipeline
+ * @param timestamp the commit or read timestamp; for {@link Response.UntimedFailure}, the lower bound
+ */
+record HistoryEvent(
+        String requestId, long sendNanos, long lowerBound, long timestamp, List<Sql> statements, Response response) {
+    /** Timestamp order; a read sees the commit with the same timestamp. */
+    static final Comparator<HistoryEvent> REPLAY_ORDER =
+            Comparator.comparingLong(HistoryEvent::timestamp).thenComparing(event -> !event.hasCommitted());
+
+    /** The server's answer to a transaction. */
+    sealed interface Response {
+        /** An acknowledged write, with one result per statement. */
+        record Commit(List<StatementResult> results) implements Response {}
+
+        /** A write that a look-up reported as committed. The row count is defined only for a single statement. */
+        record RecoveredCommit(long rowCount) implements Response {}
+
+        /** A read-only transaction, with one result per statement. */
+        record Read(List<StatementResult> results) implements Response {}
+
+        /** A constraint violation in the state at the event's timestamp. */
+        record Failure(String sqlState) implements Response {}
+
+        /** A constraint violation without a timestamp, which must be right at some instant before {@code endNanos}. */
+        record UntimedFailure(String sqlState, long endNanos) implements Response {}
+    }
+
+    /** Returns whether the event is a committed write, whose timestamp no other write may have. */
+    boolean hasCommitted() {
+        return response instanceof Response.Commit || response instanceof Response.RecoveredCommit;
+    }
+
+    /** Identifies the event in a violation message. */
+    String describeEvent() {
+        return "%s %s at %d %s".formatted(response.getClass().getSimpleName(), requestId, timestamp, statements);
+    }
+}

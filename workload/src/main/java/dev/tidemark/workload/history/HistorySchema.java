@@ -1,0 +1,101 @@
+package dev.tidemark.workload.history;
+
+import com.google.common.collect.Iterables;
+import dev.tidemark.workload.client.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The schema of the history workload, in the subset of SQL that has the same meaning in SQLite and PostgreSQL. */
+final class HistorySchema {
+    static final int ACCOUNT_COUNT = 400;
+    static final int GROUP_COUNT = 40;
+
+    /** With its payload, half of {@code history_bulk} exceeds the size at which a change set is staged. */
+    static final int BULK_ROW_COUNT = 20_000;
+
+    static final List<Relation> TABLES = List.of(
+            new Relation(
+                    "history_accounts",
+                    "id bigint PRIMARY KEY, group_id int NOT NULL, balance bigint NOT NULL CHECK (balance >= 0), code bigint UNIQUE, note text"),
+            new Relation("history_flags", "id bigint PRIMARY KEY, account_id bigint NOT NULL, weight int NOT NULL"),
+            new Relation("history_audit", "account_id bigint NOT NULL, amount bigint NOT NULL"),
+            new Relation(
+                    "history_bulk",
+                    "id bigint PRIMARY KEY, account_id bigint NOT NULL, age bigint NOT NULL, payload text NOT NULL"),
+            new Relation("history_numbers", "n bigint PRIMARY KEY"));
+
+    static final List<Relation> VIEWS = List.of(
+            new Relation(
+                    "history_totals",
+                    "SELECT group_id, count(*) AS account_count, sum(balance) AS total FROM history_accounts GROUP BY group_id"),
+            new Relation(
+                    "history_flagged",
+                    "SELECT f.account_id, f.id AS flag_id, f.weight, a.balance FROM history_flags f JOIN history_accounts a ON a.id = f.account_id"),
+            new Relation(
+                    "history_bulk_totals",
+                    "SELECT account_id, count(*) AS row_count, sum(age) AS total FROM history_bulk GROUP BY account_id"));
+
+    /** Views that are created, read and dropped while the load runs. */
+    static final List<Relation> TRANSIENT_VIEWS = List.of(
+            new Relation("history_rich", "SELECT id, balance FROM history_accounts WHERE balance > 300"),
+            new Relation(
+                    "history_extremes",
+                    "SELECT group_id, min(balance) AS lowest, max(balance) AS highest FROM history_accounts GROUP BY group_id"),
+            new Relation(
+                    "history_unflagged",
+                    "SELECT a.id, a.group_id FROM history_accounts a LEFT JOIN history_flags f ON f.account_id = a.id WHERE f.id IS NULL"),
+            new Relation(
+                    "history_bulk_groups",
+                    "SELECT a.group_id, count(*) AS row_count, sum(b.age) AS total FROM history_bulk b JOIN history_accounts a ON a.id = b.account_id GROUP BY a.group_id"),
+            new Relation("history_large_groups", "SELECT group_id, total FROM history_totals WHERE account_count > 5"));
+
+    private static final List<String> INDEXES = List.of(
+            "CREATE INDEX history_accounts_group ON history_accounts (group_id)",
+            "CREATE INDEX history_flags_account ON history_flags (account_id)",
+            "CREATE INDEX history_audit_account ON history_audit (account_id)",
+            "CREATE INDEX history_bulk_account ON history_bulk (account_id)");
+
+    /** A table with its column definitions, or a view with its query. */
+    record Relation(String name, String definition) {
+        String formatCreateView(String viewType) {
+            return "CREATE " + viewType + " " + name + " AS " + definition;
+        }
+
+        String formatDrop(String objectType) {
+            return "DROP " + objectType + " IF EXISTS " + name;
+        }
+
+        Sql createFullScan() {
+            return Sql.of("SELECT * FROM " + name);
+        }
+    }
+
+    private HistorySchema() {}
+
+    /** Returns the DDL that replaces any earlier schema; {@code viewType} is VIEW or MATERIALIZED VIEW. */
+    static List<String> getCreateStatements(String viewType) {
+        List<String> statements = new ArrayList<>();
+        Iterables.concat(TRANSIENT_VIEWS, VIEWS).forEach(view -> statements.add(view.formatDrop(viewType)));
+        for (Relation table : TABLES) {
+            statements.add(table.formatDrop("TABLE"));
+            statements.add("CREATE TABLE " + table.name + " (" + table.definition + ")");
+        }
+        statements.addAll(INDEXES);
+        VIEWS.forEach(view -> statements.add(view.formatCreateView(viewType)));
+        return statements;
+    }
+
+    /** Returns the writes that create the initial rows. */
+    static List<Sql> getInitialWrites() {
+        String numbers = IntStream.rangeClosed(1, BULK_ROW_COUNT)
+                .mapToObj(number -> "(" + number + ")")
+                .collect(Collectors.joining(","));
+        return List.of(
+                Sql.of("INSERT INTO history_numbers VALUES " + numbers),
+                Sql.of(
+                        "INSERT INTO history_accounts (id, group_id, balance) SELECT n, n % ?, 100 FROM history_numbers WHERE n <= ?",
+                        GROUP_COUNT, ACCOUNT_COUNT));
+    }
+}

@@ -1,0 +1,120 @@
+package dev.tidemark.workload.history;
+
+import static dev.tidemark.workload.history.StatementShape.of;
+
+import java.util.List;
+
+/**
+ * The statements of the history workload. Each is deterministic, and can violate at most one kind of constraint per
+ * row, so that any correct engine gives the same result. The weights keep the tables at a stable size.
+ */
+final class StatementShapes {
+    static final List<StatementShape> BLIND_WRITES = List.of(
+            of(10, "INSERT INTO history_audit VALUES ({account}, {amount})"),
+            of(3, "INSERT INTO history_audit VALUES ({account}, {amount}), ({account}, 1), ({account}, 1)"),
+            of(8, "INSERT INTO history_flags VALUES ({unusedFlag}, {account}, {digit})"),
+            of(2, "INSERT INTO history_flags VALUES ({flag}, {account}, {digit}) RETURNING id"),
+            of(1, "INSERT INTO history_accounts VALUES ({account}, {group}, {amount}, {code}, {note})"));
+
+    static final List<StatementShape> FAILING_WRITES = List.of(
+            of(1, "INSERT INTO history_audit VALUES ({account}, NULL)"),
+            of(1, "INSERT INTO history_numbers VALUES ({account})"));
+
+    static final List<StatementShape> DEPENDENT_WRITES = List.of(
+            of(12, "UPDATE history_accounts SET balance = balance + {delta} WHERE id = {account} RETURNING balance"),
+            of(
+                    12,
+                    "UPDATE history_accounts SET balance = (balance * 31 + {amount}) % 1000 WHERE id = {account} RETURNING id, balance, group_id"),
+            of(5, "UPDATE history_accounts SET group_id = {group} WHERE id = {account}"),
+            of(3, "UPDATE history_accounts SET code = {code} WHERE id = {account}"),
+            of(2, "UPDATE history_accounts SET code = NULL, note = {note} WHERE code = {code} RETURNING id"),
+            of(2, "UPDATE history_accounts SET id = {account} WHERE id = {account} RETURNING id, balance"),
+            of(
+                    5,
+                    "UPDATE history_accounts SET balance = balance + 1 WHERE group_id = {group} AND balance < {amount} RETURNING id"),
+            of(2, "UPDATE history_accounts SET balance = balance - {digit} WHERE group_id = {group}"),
+            of(1, "UPDATE history_accounts SET group_id = {group} WHERE group_id = {group} AND id % 3 = 0"),
+            of(1, "UPDATE history_accounts SET note = {note} WHERE balance - {amount} BETWEEN 0 AND 5"),
+            of(
+                    4,
+                    "UPDATE history_accounts AS a SET note = {note} WHERE id = {account} AND NOT EXISTS (SELECT 1 FROM history_flags f WHERE f.account_id = a.id)"),
+            of(
+                    2,
+                    "UPDATE history_accounts AS a SET balance = (SELECT coalesce(sum(weight), 0) FROM history_flags f WHERE f.account_id = a.id) WHERE id = {account} RETURNING balance"),
+            of(
+                    2,
+                    "UPDATE history_accounts AS a SET balance = a.balance + f.weight FROM history_flags f WHERE f.id = {flag} AND a.id = f.account_id"),
+            of(
+                    2,
+                    "UPDATE history_accounts SET balance = balance + 50 WHERE id IN (SELECT id FROM history_accounts WHERE group_id = {group} ORDER BY balance, id LIMIT 2) RETURNING id"),
+            of(
+                    2,
+                    "UPDATE history_accounts SET balance = 0 WHERE id = {account} AND (SELECT count(*) FROM history_accounts WHERE group_id = {group} AND balance > 100) > {digit}"),
+            of(
+                    1,
+                    "UPDATE history_accounts SET balance = (SELECT total % 500 FROM history_totals WHERE group_id = {group}) WHERE id = {account} RETURNING balance"),
+            of(3, "UPDATE history_flags SET account_id = {account}, weight = (weight + 1) % 10 WHERE id = {flag}"),
+            of(2, "DELETE FROM history_accounts WHERE id = {account} RETURNING balance, code, note"),
+            of(6, "DELETE FROM history_flags WHERE account_id = {account} RETURNING id"),
+            of(2, "DELETE FROM history_flags WHERE id = {flag}"),
+            of(
+                    1,
+                    "DELETE FROM history_flags WHERE account_id IN (SELECT id FROM history_accounts WHERE group_id = {group} AND balance > {amount})"),
+            of(6, "DELETE FROM history_audit WHERE account_id = {account}"),
+            of(1, "DELETE FROM history_audit WHERE amount % 10 = {digit}"),
+            of(
+                    6,
+                    "INSERT INTO history_accounts (id, group_id, balance) VALUES ({account}, {group}, {amount}) ON CONFLICT (id) DO UPDATE SET balance = (history_accounts.balance + excluded.balance) % 1000 RETURNING balance"),
+            of(
+                    3,
+                    "INSERT INTO history_flags VALUES ({flag}, {account}, {digit}), ({flag}, {account}, {digit}) ON CONFLICT (id) DO NOTHING"),
+            of(2, "INSERT INTO history_audit SELECT id, balance FROM history_accounts WHERE group_id = {group}"),
+            of(
+                    1,
+                    "INSERT INTO history_audit SELECT account_id, balance + weight FROM history_flagged WHERE account_id = {account} RETURNING amount"),
+            of(
+                    1,
+                    "INSERT INTO history_audit SELECT a.id, count(*) FROM history_accounts a JOIN history_flags f ON f.account_id = a.id WHERE a.group_id = {group} GROUP BY a.id"),
+            of(
+                    2,
+                    "INSERT INTO history_flags SELECT {flag}, id, 1 FROM history_accounts a WHERE id = {account} AND NOT EXISTS (SELECT 1 FROM history_flags f WHERE f.account_id = a.id)"),
+            of(8, "UPDATE history_bulk SET age = (age + {age}) % 100 WHERE id = {bulk} RETURNING age"),
+            of(1, "UPDATE history_bulk SET age = {age} WHERE account_id = {account}"),
+            of(2, "DELETE FROM history_bulk WHERE id = {bulk} RETURNING age"),
+            of(
+                    2,
+                    "INSERT INTO history_bulk VALUES ({bulk}, {account}, {age}, 'small') ON CONFLICT (id) DO UPDATE SET account_id = excluded.account_id"));
+
+    static final List<StatementShape> SWEEPS = List.of(
+            of(3, "DELETE FROM history_bulk WHERE age < {cutoff}"),
+            of(
+                    1,
+                    "DELETE FROM history_bulk AS b WHERE age < {cutoff} AND EXISTS (SELECT 1 FROM history_accounts a WHERE a.id = b.account_id AND a.group_id <> {group})"),
+            of(2, "UPDATE history_bulk SET age = (age * 7 + {age}) % 100 WHERE id % 10 <> {digit}"),
+            of(
+                    3,
+                    "INSERT INTO history_bulk SELECT n, n % 400 + 1, (n * 37 + {age}) % 100, {payload} FROM history_numbers WHERE n > 0 ON CONFLICT (id) DO NOTHING"),
+            of(
+                    3,
+                    "INSERT INTO history_bulk SELECT n, n % 400 + 1, (n * 13 + {age}) % 100, {payload} FROM history_numbers WHERE NOT EXISTS (SELECT 1 FROM history_bulk b WHERE b.id = n)"));
+
+    static final List<StatementShape> READS = List.of(
+            of(60, "SELECT * FROM history_accounts WHERE id = {account}"),
+            of(20, "SELECT id, balance FROM history_accounts WHERE group_id = {group}"),
+            of(10, "SELECT id FROM history_accounts WHERE code = {code}"),
+            of(10, "SELECT count(*), sum(balance) FROM history_accounts"),
+            of(5, "SELECT id, balance FROM history_accounts WHERE balance > {amount} ORDER BY balance, id LIMIT 3"),
+            of(10, "SELECT count(*), sum(amount) FROM history_audit WHERE account_id = {account}"),
+            of(
+                    10,
+                    "SELECT a.id, f.id FROM history_accounts a LEFT JOIN history_flags f ON f.account_id = a.id WHERE a.group_id = {group}"),
+            of(20, "SELECT * FROM history_totals WHERE group_id = {group}"),
+            of(5, "SELECT * FROM history_totals"),
+            of(20, "SELECT * FROM history_flagged WHERE account_id = {account}"),
+            of(15, "SELECT * FROM history_bulk_totals WHERE account_id = {account}"),
+            of(10, "SELECT account_id, age, length(payload) FROM history_bulk WHERE id = {bulk}"),
+            of(5, "SELECT count(*), sum(age) FROM history_bulk WHERE account_id = {account}"),
+            of(1, "SELECT count(*), sum(age) FROM history_bulk"));
+
+    private StatementShapes() {}
+}

@@ -1,0 +1,144 @@
+package dev.tidemark.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import dev.tidemark.workload.client.RetryingClient;
+import dev.tidemark.workload.client.Sql;
+import dev.tidemark.workload.client.StatementResult;
+import dev.tidemark.workload.freight.FreightReport;
+import dev.tidemark.workload.freight.RunFreightCommand;
+import dev.tidemark.workload.load.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Runs the commands against PostgreSQL, in which triggers plant wrong behavior. */
+class WorkloadCommandTest {
+    @RegisterExtension
+    static final PostgresExtension POSTGRES = new PostgresExtension();
+
+    @Test
+    void verifiesRepeatedFreightRuns(@TempDir Path directory) throws Exception {
+        assertThat(initFreight()).isZero();
+        assertThat(runFreight("--sweeps=0").violations()).isEmpty();
+        Path csvFile = directory.resolve("latency.csv");
+        FreightReport report = runFreight("--sweeps=2", "--latency-csv=" + csvFile);
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.sweeps())
+                .hasSize(2)
+                .allSatisfy(sweep -> assertThat(sweep.rowCount()).isBetween(4000L, 4999L));
+        assertThat(report.phases().get("steady")).containsKeys("correction", "pipeline_split", "read_view", "ingest");
+        assertThat(Json.MAPPER
+                        .valueToTree(report)
+                        .at("/phases/steady/correction/p99_millis")
+                        .asDouble())
+                .isPositive();
+        assertThat(Files.readAllLines(csvFile)).anyMatch(line -> line.contains(",hold_update,"));
+    }
+
+    @Test
+    void reportsEachPlantedDefect() throws Exception {
+        assertThat(initFreight()).isZero();
+        executeSql("DROP TRIGGER events_by_depot_insert ON shipment_events");
+        plantTrigger(
+                "lose_update",
+                "UPDATE ON shipments",
+                "IF NEW.id % 3 = 0 THEN NEW.version = OLD.version; END IF; RETURN NEW");
+        plantTrigger("lose_event", "INSERT ON shipment_events", "RETURN CASE WHEN NEW.id % 50 <> 0 THEN NEW END");
+        plantTrigger("skip_expiry", "DELETE ON shipment_events", "RETURN CASE WHEN OLD.id % 50 <> 0 THEN OLD END");
+        plantTrigger("lose_hold", "INSERT ON holds", "RETURN NULL");
+        plantTrigger("skip_sweep", "DELETE ON holds", "RETURN CASE WHEN OLD.id % 50 <> 0 THEN OLD END");
+        plantTrigger("change_reroute", "INSERT ON reroutes", "NEW.shipment_id = 1; RETURN NEW");
+        plantTrigger("lose_order", "INSERT ON dispatch_orders", "RETURN CASE WHEN NEW.id % 7 <> 0 THEN NEW END");
+        assertThat(runFreight("--sweeps=1").violationCounts())
+                .containsKeys(
+                        "stale_version",
+                        "final_version",
+                        "event_count",
+                        "expiry",
+                        "hold_count",
+                        "sweep_count",
+                        "sweep_skipped",
+                        "reroutes",
+                        "pipeline_loss",
+                        "view");
+        assertThat(WorkloadCommand.executeCommand(
+                        "run",
+                        "freight",
+                        "--url=" + POSTGRES.getUrl(),
+                        "--scale=0.02",
+                        "--warmup=0",
+                        "--duration=1",
+                        "--sweeps=0"))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void keepsTableThatInitDidNotCreate() throws SQLException {
+        executeSql("CREATE SCHEMA user_data; CREATE TABLE user_data.holds AS SELECT 7 AS id");
+        assertThat(WorkloadCommand.executeCommand(
+                        "init", "freight", "--url=" + POSTGRES.getUrl() + "?currentSchema=user_data", "--scale=0.001"))
+                .isEqualTo(3);
+        assertThat(executeSql("SELECT id FROM user_data.holds").getLong(0)).isEqualTo(7);
+    }
+
+    @Test
+    void verifiesMicrobenchmarksThroughBothDrivers() {
+        assertThat(WorkloadCommand.executeCommand(
+                        "run",
+                        "micro",
+                        "--url=" + POSTGRES.getUrl(),
+                        "--rows=5000",
+                        "--sessions=2",
+                        "--warmup=0",
+                        "--duration=1",
+                        "--benchmarks=update_zipf,blind_pipeline,ingest",
+                        "--clients=jdbc_literal,pgbench_prepared"))
+                .isZero();
+    }
+
+    @Test
+    void rejectsInvalidOptions() {
+        assertThat(WorkloadCommand.executeCommand("run", "freight", "--url=" + POSTGRES.getUrl(), "--sessions=0"))
+                .isEqualTo(2);
+        assertThat(WorkloadCommand.executeCommand("run", "history", "--url=" + POSTGRES.getUrl()))
+                .isEqualTo(2);
+    }
+
+    private static int initFreight() {
+        return WorkloadCommand.executeCommand("init", "freight", "--url=" + POSTGRES.getUrl(), "--scale=0.001");
+    }
+
+    private static FreightReport runFreight(String... options) throws SQLException, IOException {
+        List<String> arguments = Lists.newArrayList(
+                "--url=" + POSTGRES.getUrl(),
+                "--scale=0.03",
+                "--sessions=12",
+                "--pipeline-rate=45",
+                "--warmup=0",
+                "--duration=2",
+                "--after-sweep=0");
+        arguments.addAll(List.of(options));
+        return CommandLine.populateCommand(new RunFreightCommand(), arguments.toArray(String[]::new))
+                .runWorkload();
+    }
+
+    private static void plantTrigger(String name, String event, String body) throws SQLException {
+        executeSql(
+                "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$".formatted(name, body));
+        executeSql("CREATE TRIGGER %1$s BEFORE %2$s FOR EACH ROW EXECUTE FUNCTION %1$s()".formatted(name, event));
+    }
+
+    private static StatementResult executeSql(String text) throws SQLException {
+        try (RetryingClient client = POSTGRES.connectToDatabase().openBulkClient()) {
+            return client.read(Sql.of(text));
+        }
+    }
+}

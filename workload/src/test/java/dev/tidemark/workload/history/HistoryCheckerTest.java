@@ -1,0 +1,146 @@
+package dev.tidemark.workload.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.workload.client.Sql;
+import dev.tidemark.workload.client.StatementResult;
+import dev.tidemark.workload.history.HistoryEvent.Response;
+import dev.tidemark.workload.load.Violations;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Plants one anomaly at a time in a short history in which account 1 starts with a balance of 100. */
+class HistoryCheckerTest {
+    private static final Sql ADD_TEN =
+            Sql.of("UPDATE history_accounts SET balance = balance + 10 WHERE id = 1 RETURNING balance");
+    private static final Sql SUBTRACT_105 = Sql.of("UPDATE history_accounts SET balance = balance - 105 WHERE id = 1");
+    private static final Sql DELETE = Sql.of("DELETE FROM history_accounts WHERE id = 1");
+    private static final Sql INSERT = Sql.of("INSERT INTO history_accounts (id, group_id, balance) VALUES (1, 1, 100)");
+    private static final Sql READ = Sql.of("SELECT balance FROM history_accounts WHERE id = 1");
+    private static final Sql READ_VIEW = Sql.of("SELECT total FROM history_totals");
+
+    @Test
+    void acceptsSerialHistoryAddedOutOfOrder() throws SQLException {
+        assertThat(findViolations(
+                        createRead(30, READ_VIEW, 120),
+                        createCommit(30, ADD_TEN, createRow(120)),
+                        createRead(29, READ, 110),
+                        createCommit(20, ADD_TEN, createRow(110))))
+                .isEmpty();
+    }
+
+    @Test
+    void detectsSkippedCatchUp() throws SQLException {
+        assertThat(findViolations(createCommit(20, ADD_TEN, createRow(110)), createCommit(21, ADD_TEN, createRow(110))))
+                .containsExactly("write_result");
+    }
+
+    @Test
+    void detectsRowDeletedTwice() throws SQLException {
+        assertThat(findViolations(
+                        createCommit(20, DELETE, StatementResult.ofRowCount(1)),
+                        createCommit(21, DELETE, StatementResult.ofRowCount(1))))
+                .containsExactly("write_result");
+    }
+
+    @Test
+    void detectsZeroRowDeleteThatMissesInsert() throws SQLException {
+        assertThat(findViolations(createEvent(20, DELETE, new Response.RecoveredCommit(0))))
+                .containsExactly("write_result");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100, 120})
+    void detectsWriteThatIsLostOrAppliedTwice(long storedBalance) throws SQLException {
+        assertThat(findViolations(createCommit(20, ADD_TEN, createRow(110)), createRead(30, READ, storedBalance)))
+                .containsExactly("read_result");
+    }
+
+    @Test
+    void detectsStaleView() throws SQLException {
+        assertThat(findViolations(createCommit(20, ADD_TEN, createRow(110)), createRead(20, READ_VIEW, 100)))
+                .containsExactly("read_result");
+    }
+
+    @Test
+    void detectsLeakFromFailedPipeline() throws SQLException {
+        HistoryEvent failure =
+                new HistoryEvent("id", 20, 0, 20, List.of(ADD_TEN, INSERT), new Response.Failure("23505"));
+        assertThat(findViolations(failure, createRead(30, READ, 100))).isEmpty();
+        assertThat(findViolations(failure, createRead(30, READ, 110))).containsExactly("read_result");
+    }
+
+    @Test
+    void detectsCommitThatViolatesConstraint() throws SQLException {
+        assertThat(findViolations(createCommit(20, INSERT, StatementResult.ofRowCount(1))))
+                .containsExactly("missing_error");
+    }
+
+    @Test
+    void detectsErrorFromStaleState() throws SQLException {
+        HistoryEvent increment = createCommit(20, ADD_TEN, createRow(110));
+        assertThat(findViolations(increment, createEvent(19, SUBTRACT_105, new Response.Failure("23514"))))
+                .isEmpty();
+        assertThat(findViolations(increment, createEvent(20, SUBTRACT_105, new Response.Failure("23514"))))
+                .containsExactly("spurious_error");
+    }
+
+    @Test
+    void acceptsUntimedErrorOnlyIfConcurrentCommitExplainsIt() throws SQLException {
+        HistoryEvent delete = createCommit(20, DELETE, StatementResult.ofRowCount(1));
+        HistoryEvent insert = createCommit(30, INSERT, StatementResult.ofRowCount(1));
+        assertThat(findViolations(delete, insert, createEvent(21, INSERT, new Response.UntimedFailure("23505", 35))))
+                .isEmpty();
+        assertThat(findViolations(delete, insert, createEvent(21, INSERT, new Response.UntimedFailure("23505", 25))))
+                .containsExactly("spurious_error");
+        assertThat(findViolations(delete, createEvent(21, INSERT, new Response.UntimedFailure("23505", 35))))
+                .containsExactly("spurious_error");
+    }
+
+    @Test
+    void detectsTimestampBelowEarlierAcknowledgment() throws SQLException {
+        assertThat(findViolations(
+                        new HistoryEvent("id", 0, 20, 19, List.of(READ), new Response.Read(List.of(createRow(100))))))
+                .containsExactly("real_time_order");
+        assertThat(findViolations(new HistoryEvent("id", 0, 20, 20, List.of(DELETE), new Response.RecoveredCommit(1))))
+                .containsExactly("real_time_order");
+    }
+
+    @Test
+    void detectsEqualCommitTimestamps() throws SQLException {
+        HistoryEvent commit = createEvent(20, ADD_TEN, new Response.RecoveredCommit(1));
+        assertThat(findViolations(commit, commit)).containsExactly("duplicate_timestamp");
+    }
+
+    private static Set<String> findViolations(HistoryEvent... events) throws SQLException {
+        Violations violations = new Violations();
+        try (HistoryChecker checker = new HistoryChecker(violations)) {
+            checker.addEvent(createCommit(10, INSERT, StatementResult.ofRowCount(1)));
+            Arrays.stream(events).forEach(checker::addEvent);
+            checker.finishReplay();
+        }
+        return violations.getCounts().keySet();
+    }
+
+    private static HistoryEvent createCommit(long timestamp, Sql statement, StatementResult result) {
+        return createEvent(timestamp, statement, new Response.Commit(List.of(result)));
+    }
+
+    private static HistoryEvent createRead(long timestamp, Sql query, long value) {
+        return createEvent(timestamp, query, new Response.Read(List.of(createRow(value))));
+    }
+
+    /** The send time equals the timestamp. */
+    private static HistoryEvent createEvent(long timestamp, Sql statement, Response response) {
+        return new HistoryEvent("id", timestamp, 0, timestamp, List.of(statement), response);
+    }
+
+    private static StatementResult createRow(long value) {
+        return new StatementResult(1, List.of(List.of(value)));
+    }
+}
