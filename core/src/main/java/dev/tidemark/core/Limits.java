@@ -38,5 +38,11 @@ public final class Limits {
     /** Most expression nodes that the planning of one statement may create or copy. */
     public static final int MAX_PLANNING_STEPS = 4_000_000;
 
+    /** Most rows that a transaction can write and still read, or roll back to a savepoint. An UPDATE counts twice. */
+    public static final int MAX_READABLE_WRITE_ROWS = 500_000;
+
+    /** Most bytes that a transaction can write and still read, or roll back to a savepoint. */
+    public static final int MAX_READABLE_WRITE_BYTES = 64 << 20;
+
     private Limits() {}
 }

@@ -25,13 +25,15 @@ public final class WorkerProtocol {
      *
      * @param afterTimestamp null to read the rows at {@code timestamp}; otherwise the changes since this timestamp
      * @param withTimestamps whether changes are returned per transaction, with their timestamps
+     * @param columnCount the width to which rows are padded or cut, that of the reader's catalog; 0 for any
      */
     public record ReadRequest(
             ReadSpec spec,
             List<PartitionCursor> partitions,
             @Nullable Long afterTimestamp,
             long timestamp,
-            boolean withTimestamps) {}
+            boolean withTimestamps,
+            int columnCount) {}
 
     /** A position in the result of one partition. {@code token} is empty at the start, and valid on every replica. */
     public record PartitionCursor(int partition, Bytes token) {}
@@ -40,8 +42,11 @@ public final class WorkerProtocol {
      * Checks that committing the stage right after {@code timestamp} would leave at most one row per key.
      *
      * @param afterTimestamp the timestamp of the last successful validation, or 0. Only keys that were staged or changed since then need a check.
+     * @param chunkTimestamp a timestamp at which every chunk has been appended. It can be later than {@code timestamp}.
+     * @param tableId the table to check
      */
-    public record ValidateStage(long stageId, int partition, long afterTimestamp, long timestamp) {}
+    public record ValidateStage(
+            long stageId, int partition, long afterTimestamp, long timestamp, long chunkTimestamp, int tableId) {}
 
     /** The answer of a worker. */
     public sealed interface ReadResponse {}

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;

@@ -31,6 +31,18 @@ public interface Transaction extends AutoCloseable {
      */
     CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation);
 
+    /** Checks the keys of blind writes in one round, before the caller passes each of them to {@link #buffer} in order. */
+    void prefetch(List<Statement> statements, Cancellation cancellation);
+
+    /** Ends a transaction, but not a unit of commit, with the last buffered write. */
+    void endBufferedTransaction(TransactionId id);
+
+    /** Discards all but the first {@code bufferedStatementCount} buffered writes. */
+    void rollBackTo(int bufferedStatementCount);
+
+    /** Returns what the transaction is doing. Any thread may call this method. */
+    Progress getProgress();
+
     /** Returns the timestamp of the snapshot, or 0 before it is taken. */
     long getReadTimestamp();
 

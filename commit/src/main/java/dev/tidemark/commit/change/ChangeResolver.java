@@ -1,0 +1,94 @@
+package dev.tidemark.commit.change;
+
+import com.google.common.base.Verify;
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Consolidates the updates of one statement into one change per key. */
+final class ChangeResolver {
+    private ChangeResolver() {}
+
+    /**
+     * Returns the net changes of {@code updates}.
+     *
+     * @param hasCorrections whether catching up has retracted some of the updates
+     * @throws SqlException 23505 if two inserted rows have the same key
+     */
+    static List<TableChanges> resolve(List<TableUpdate> updates, boolean hasCorrections, Catalog catalog) {
+        Map<Integer, List<TableUpdate>> updatesByTable = new Int2ObjectArrayMap<>(2);
+        for (TableUpdate update : updates) {
+            updatesByTable
+                    .computeIfAbsent(update.tableId(), _ -> new ArrayList<>())
+                    .add(update);
+        }
+        List<TableChanges> result = new ArrayList<>(updatesByTable.size());
+        updatesByTable.forEach((tableId, tableUpdates) -> {
+            TableDefinition table = catalog.getTable(tableId);
+            List<TableUpdate> netUpdates = hasCorrections ? consolidate(tableUpdates) : tableUpdates;
+            boolean additive = table.kind() == TableKind.ACCUMULATION;
+            result.add(new TableChanges(
+                    tableId, additive, additive ? listAdditions(netUpdates) : pairByKey(table, netUpdates)));
+        });
+        return result;
+    }
+
+    private static List<TableUpdate> consolidate(List<TableUpdate> updates) {
+        Map<Row, TableUpdate> updatesByRow = new LinkedHashMap<>();
+        for (TableUpdate update : updates) {
+            updatesByRow.merge(
+                    update.row(),
+                    update,
+                    (left, right) -> left.diff() + right.diff() == 0
+                            ? null
+                            : new TableUpdate(
+                                    left.tableId(),
+                                    left.key(),
+                                    left.row(),
+                                    left.diff() + right.diff(),
+                                    left.isNewKey()));
+        }
+        return new ArrayList<>(updatesByRow.values());
+    }
+
+    private static List<RowChange> listAdditions(List<TableUpdate> updates) {
+        List<RowChange> changes = new ArrayList<>(updates.size());
+        for (TableUpdate update : updates) {
+            changes.addAll(Collections.nCopies(
+                    Math.toIntExact(update.diff()), new RowChange(update.key(), null, update.row())));
+        }
+        return changes;
+    }
+
+    private static List<RowChange> pairByKey(TableDefinition table, List<TableUpdate> updates) {
+        Map<Bytes, RowChange> changes = LinkedHashMap.newLinkedHashMap(updates.size());
+        for (TableUpdate update : updates) {
+            RowChange known = changes.get(update.key());
+            Row oldRow = known == null ? null : known.oldRow();
+            Row newRow = known == null ? null : known.newRow();
+            if (update.diff() < 0) {
+                Verify.verify(
+                        update.diff() == -1 && oldRow == null, "a row of table %s is retracted twice", table.id());
+                oldRow = update.row();
+            } else if (update.diff() == 1 && newRow == null) {
+                newRow = update.row();
+            } else {
+                throw WriteExpansion.createUniqueViolation(table, update.row()).toException();
+            }
+            changes.put(update.key(), new RowChange(update.key(), oldRow, newRow));
+        }
+        List<RowChange> result = new ArrayList<>(changes.values());
+        result.removeIf(change -> Objects.equals(change.oldRow(), change.newRow()));
+        return result;
+    }
+}

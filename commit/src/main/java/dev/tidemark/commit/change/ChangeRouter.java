@@ -1,0 +1,116 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Decides where the change sets of a transaction live. They start in memory and travel in the commit request. Once they
+ * outgrow it, all of them go to a stage, and a copy stays in memory only while a later statement may read it.
+ */
+final class ChangeRouter implements LiveStatement.ChangeListener {
+    private final List<LiveStatement> statements;
+    private final TransactionHost host;
+    private final boolean mustStaySmall;
+    private final SizeBudget retentionBudget =
+            new SizeBudget(Limits.MAX_READABLE_WRITE_ROWS, Limits.MAX_READABLE_WRITE_BYTES);
+    private SizeBudget requestBudget = SizeBudget.createSmall();
+    private boolean staged;
+    private boolean complete;
+
+    ChangeRouter(List<LiveStatement> statements, TransactionHost host, boolean mustStaySmall) {
+        this.statements = statements;
+        this.host = host;
+        this.mustStaySmall = mustStaySmall;
+    }
+
+    boolean isStaged() {
+        return staged;
+    }
+
+    /** Notes that no statement will be added. */
+    void markComplete() {
+        complete = true;
+    }
+
+    /** Counts again after statements were reset or removed. */
+    void recount() {
+        requestBudget = SizeBudget.createSmall();
+        forEachUpdate(statements, update -> requestBudget.add(update.row()));
+    }
+
+    void startStaging() {
+        if (mustStaySmall) {
+            throw new TooLargeException();
+        }
+        if (!staged) {
+            staged = true;
+            forEachUpdate(statements, host::stage);
+        }
+    }
+
+    /** Cancels the staged updates of {@code removed}. */
+    void retract(List<LiveStatement> removed) {
+        if (!staged) {
+            return;
+        }
+        if (removed.stream().anyMatch(statement -> statement.getUpdates() == null)) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "cannot roll back part of a transaction that has written more than "
+                            + Limits.MAX_READABLE_WRITE_ROWS + " rows or " + Limits.MAX_READABLE_WRITE_BYTES
+                            + " bytes");
+        }
+        forEachUpdate(
+                removed,
+                update -> host.stage(new TableUpdate(
+                        update.tableId(), update.key(), update.row(), -update.diff(), update.isNewKey())));
+    }
+
+    @Override
+    public void addUpdate(LiveStatement statement, TableUpdate update) {
+        if (update.row().getEncoded().length > Limits.MAX_ROW_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "row is too big: size " + update.row().getEncoded().length + ", maximum size "
+                            + Limits.MAX_ROW_BYTES);
+        }
+        if (!staged) {
+            countRow(update.row());
+            return;
+        }
+        host.stage(update);
+        if (statement.getUpdates() != null) {
+            retentionBudget.add(update.row());
+            if (retentionBudget.isExceeded() || (complete && statement == statements.getLast())) {
+                statement.releaseUpdates();
+            }
+        }
+    }
+
+    @Override
+    public void countResultRow(Row row) {
+        if (!staged) {
+            countRow(row);
+        }
+    }
+
+    private void countRow(Row row) {
+        requestBudget.add(row);
+        if (requestBudget.isExceeded()) {
+            startStaging();
+        }
+    }
+
+    private static void forEachUpdate(List<LiveStatement> statements, Consumer<TableUpdate> consumer) {
+        for (LiveStatement statement : statements) {
+            List<TableUpdate> updates = statement.getUpdates();
+            if (updates != null) {
+                updates.forEach(consumer);
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.codec.Codec;
+import dev.tidemark.dataflow.DataflowPlan;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement plan compiled against one catalog. It is immutable, so sessions share it through a cache. */
+public final class ExecutablePlan {
+    private static final Codec<StatementPlan> CODEC = Codec.of(StatementPlan.class);
+
+    private final StatementPlan plan;
+    private final DataflowPlan dataflow;
+    private final @Nullable TableDefinition targetTable;
+    private final boolean readsTables;
+    private volatile @Nullable Bytes encoded;
+
+    private ExecutablePlan(StatementPlan plan, Catalog catalog) {
+        this.plan = plan;
+        dataflow = DataflowPlan.compile(plan.source(), catalog);
+        targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
+        readsTables = containsScan(plan.source());
+    }
+
+    public static ExecutablePlan compile(StatementPlan plan, Catalog catalog) {
+        return new ExecutablePlan(plan, catalog);
+    }
+
+    /** Compiles the result of {@link #getEncoded}. */
+    public static ExecutablePlan decode(Bytes encoded, Catalog catalog) {
+        return compile(CODEC.decode(encoded.getArray()), catalog);
+    }
+
+    public StatementPlan getPlan() {
+        return plan;
+    }
+
+    public DataflowPlan getDataflow() {
+        return dataflow;
+    }
+
+    /** Returns the table that the statement writes, or null for a query. */
+    public @Nullable TableDefinition getTargetTable() {
+        return targetTable;
+    }
+
+    /** Returns false if the result is the same at every timestamp. */
+    public boolean readsTables() {
+        return readsTables;
+    }
+
+    /** Returns false for a write whose RETURNING row is the constant NULL. */
+    public boolean returnsRows() {
+        return targetTable == null
+                || !(plan.source() instanceof Plan.Project project
+                        && project.expressions().get(StatementPlan.Write.RETURNING_ROW)
+                                instanceof Expression.Constant constant
+                        && constant.value() == null);
+    }
+
+    public Bytes getEncoded() {
+        Bytes result = encoded;
+        if (result == null) {
+            result = Bytes.wrap(CODEC.encode(plan));
+            encoded = result;
+        }
+        return result;
+    }
+
+    /** Returns whether a change set computed with this plan is also one of {@code other}, which is from a later catalog. */
+    public boolean isEquivalent(ExecutablePlan other) {
+        return plan.equals(other.plan) && getUniqueConstraints().equals(other.getUniqueConstraints());
+    }
+
+    List<TableDefinition.UniqueConstraint> getUniqueConstraints() {
+        return targetTable == null ? List.of() : targetTable.uniqueConstraints();
+    }
+
+    private static boolean containsScan(Plan plan) {
+        return switch (plan) {
+            case Plan.Scan _ -> true;
+            case Plan.Values _, Plan.Input _, Plan.SystemScan _ -> false;
+            case Plan.Filter filter -> containsScan(filter.input());
+            case Plan.Project project -> containsScan(project.input());
+            case Plan.FlatMap flatMap -> containsScan(flatMap.input());
+            case Plan.Aggregate aggregate -> containsScan(aggregate.input());
+            case Plan.TopK topK -> containsScan(topK.input());
+            case Plan.Ordinal ordinal -> containsScan(ordinal.input());
+            case Plan.Join join -> containsScan(join.left()) || containsScan(join.right());
+            case Plan.Union union -> union.inputs().stream().anyMatch(ExecutablePlan::containsScan);
+        };
+    }
+}

@@ -1,0 +1,332 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.Dataflow;
+import dev.tidemark.dataflow.DataflowPlan;
+import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One statement of a {@link LiveTransaction}, with its dataflow and its change set. Not thread-safe. */
+public final class LiveStatement implements AutoCloseable {
+    private final @Nullable ExecutablePlan plan;
+    private final StatementContext context;
+    private final @Nullable UpdateCursor input;
+    /** Every sequence value drawn so far. A new evaluation reuses them, on the gateway and in the sequencer. */
+    private final Map<Integer, List<Long>> sequenceValues;
+
+    private @Nullable Dataflow dataflow;
+    private @Nullable DataSource source;
+    private boolean hydrated;
+    /** Null once the updates are only in the stage. */
+    private @Nullable List<TableUpdate> updates = new ArrayList<>(2);
+
+    private boolean hasCorrections;
+    private boolean insertsKeys;
+    private long rowCount;
+    private ResultRows rows = new ResultRows();
+    private @Nullable List<TableChanges> changes;
+    private @Nullable Effect fixedEffect;
+    private @Nullable SqlError fixedError;
+
+    private LiveStatement(
+            @Nullable ExecutablePlan plan,
+            StatementContext context,
+            @Nullable UpdateCursor input,
+            Map<Integer, List<Long>> sequenceValues) {
+        this.plan = plan;
+        this.context = context;
+        this.input = input;
+        this.sequenceValues = sequenceValues;
+    }
+
+    public static LiveStatement create(ExecutablePlan plan, StatementContext context, @Nullable UpdateCursor input) {
+        return new LiveStatement(plan, context, input, new HashMap<>());
+    }
+
+    /** Returns a statement that repeats an evaluation which drew {@code sequenceValues}. */
+    public static LiveStatement createRepeated(
+            ExecutablePlan plan, StatementContext context, Map<Integer, List<Long>> sequenceValues) {
+        return new LiveStatement(plan, context, null, sequenceValues);
+    }
+
+    /** Returns a statement that reads no table and was evaluated elsewhere. Only its keys remain to be checked. */
+    public static LiveStatement createFixed(Effect effect) {
+        LiveStatement statement = new LiveStatement(null, StatementContext.EMPTY, null, Map.of());
+        statement.hydrated = true;
+        statement.fixedEffect = effect;
+        statement.changes = effect.changes();
+        return statement;
+    }
+
+    /** Returns a statement that fails at every timestamp. */
+    public static LiveStatement createFailed(SqlError error) {
+        LiveStatement statement = new LiveStatement(null, StatementContext.EMPTY, null, Map.of());
+        statement.hydrated = true;
+        statement.fixedError = error;
+        return statement;
+    }
+
+    public @Nullable ExecutablePlan getPlan() {
+        return plan;
+    }
+
+    public StatementContext getContext() {
+        return context;
+    }
+
+    public Map<Integer, List<Long>> copySequenceValues() {
+        if (sequenceValues.isEmpty()) {
+            return Map.of();
+        }
+        Map<Integer, List<Long>> copy = new HashMap<>();
+        sequenceValues.forEach((sequenceId, values) -> copy.put(sequenceId, List.copyOf(values)));
+        return copy;
+    }
+
+    public boolean readsTables() {
+        return plan != null && plan.readsTables();
+    }
+
+    public boolean isQuery() {
+        return plan != null && plan.getTargetTable() == null;
+    }
+
+    /** Returns whether the statement is a query or has a RETURNING clause. */
+    public boolean returnsRows() {
+        return plan != null && plan.returnsRows();
+    }
+
+    public boolean isHydrated() {
+        return hydrated;
+    }
+
+    /** Returns whether the statement inserts keys that could collide with those of other rows. */
+    public boolean insertsKeys() {
+        return insertsKeys;
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the error of a statement that fails at every timestamp. */
+    public @Nullable SqlError getFixedError() {
+        return fixedError;
+    }
+
+    /** Returns the changes and the output of a statement whose change set is in memory. */
+    public Effect getEffect() {
+        return fixedEffect != null
+                ? fixedEffect
+                : new Effect(Objects.requireNonNull(changes), new StatementOutput(rowCount, rows.toList(), isQuery()));
+    }
+
+    /** Hands over the result rows, which the caller then closes. */
+    public ResultRows takeRows() {
+        ResultRows result = rows;
+        rows = new ResultRows();
+        return result;
+    }
+
+    @Override
+    public void close() {
+        closeDataflow();
+        rows.close();
+    }
+
+    List<ReadSpec> getInitialReads() {
+        return readsTables() ? Objects.requireNonNull(plan).getDataflow().getInitialReads(context) : List.of();
+    }
+
+    /** Sets what the statement reads from. The overlay of the earlier statements is different in every pass. */
+    void setSource(DataSource newSource) {
+        source = newSource;
+    }
+
+    void hydrate(long timestamp, TransactionHost host, ChangeListener listener) {
+        DataflowPlan.Mode mode = readsTables() ? DataflowPlan.Mode.LIVE : DataflowPlan.Mode.ONE_SHOT;
+        Dataflow started = Objects.requireNonNull(plan).getDataflow().start(new StatementEnvironment(host), mode);
+        dataflow = started;
+        hydrated = true;
+        try (UpdateCursor cursor = started.hydrate(timestamp)) {
+            // No later update can retract the error of a blind statement, so the rest of its input is not needed.
+            for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
+                batch.forEach(update -> addOutput(update, listener));
+                if (!readsTables() && !started.getErrors().isEmpty()) {
+                    break;
+                }
+            }
+        } catch (SqlException e) {
+            if (readsTables()) {
+                throw e;
+            }
+            fixedError = e.getError();
+        }
+        if (!readsTables()) {
+            fixedError = fixedError == null ? started.getErrors().findFirst() : fixedError;
+            closeDataflow();
+        }
+    }
+
+    void advance(long timestamp, ChangeListener listener) {
+        if (dataflow != null) {
+            dataflow.advance(timestamp).drain(update -> {
+                hasCorrections = true;
+                addOutput(update, listener);
+            });
+        }
+    }
+
+    /** Discards the change set of a statement that reads tables, so that it can be hydrated again. */
+    void reset() {
+        close();
+        hydrated = false;
+        updates = new ArrayList<>(2);
+        hasCorrections = false;
+        insertsKeys = false;
+        rowCount = 0;
+        rows = new ResultRows();
+        changes = null;
+    }
+
+    /** Returns the error that the change set holds at the current timestamp, not counting collisions with other rows. */
+    @Nullable
+    SqlError resolve(Catalog catalog) {
+        SqlError error = dataflow == null ? fixedError : dataflow.getErrors().findFirst();
+        if (error != null || changes != null || updates == null) {
+            return error;
+        }
+        try {
+            changes = ChangeResolver.resolve(updates, hasCorrections, catalog);
+            return null;
+        } catch (SqlException e) {
+            fixedError = readsTables() ? null : e.getError();
+            return e.getError();
+        }
+    }
+
+    /** Returns the changes as of the last successful {@link #resolve}, or none if they are only in the stage. */
+    List<TableChanges> getChanges() {
+        return changes == null ? List.of() : changes;
+    }
+
+    @Nullable
+    List<TableUpdate> getUpdates() {
+        return updates;
+    }
+
+    /** Frees the updates, which are in the stage. */
+    void releaseUpdates() {
+        updates = null;
+        changes = null;
+    }
+
+    private void addOutput(Update update, ChangeListener listener) {
+        TableDefinition table = Objects.requireNonNull(plan).getTargetTable();
+        rowCount += update.diff();
+        changes = null;
+        Row resultRow = table == null ? update.row() : WriteExpansion.findReturningRow(update.row());
+        if (resultRow != null) {
+            rows.add(resultRow, update.diff());
+            listener.countResultRow(resultRow);
+        }
+        if (table != null) {
+            WriteExpansion.expand(table, update.row(), update.diff(), tableUpdate -> {
+                insertsKeys |= tableUpdate.isNewKey();
+                if (updates != null) {
+                    updates.add(tableUpdate);
+                }
+                listener.addUpdate(this, tableUpdate);
+            });
+        }
+    }
+
+    private void closeDataflow() {
+        if (dataflow != null) {
+            dataflow.close();
+            dataflow = null;
+        }
+    }
+
+    /** Observes the growth of a change set. */
+    interface ChangeListener {
+        void addUpdate(LiveStatement statement, TableUpdate update);
+
+        void countResultRow(Row row);
+    }
+
+    private final class StatementEnvironment implements Environment, DataSource {
+        private final TransactionHost host;
+        private final Map<Integer, Integer> usedValueCounts = new HashMap<>();
+
+        StatementEnvironment(TransactionHost host) {
+            this.host = host;
+        }
+
+        @Override
+        public DataSource getSource() {
+            return this;
+        }
+
+        @Override
+        public UpdateCursor read(ReadSpec spec, long timestamp) {
+            return Objects.requireNonNull(source).read(spec, timestamp);
+        }
+
+        @Override
+        public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+            return Objects.requireNonNull(source).readChanges(spec, afterTimestamp, timestamp);
+        }
+
+        @Override
+        public StatementContext getContext() {
+            return context;
+        }
+
+        @Override
+        public Cancellation getCancellation() {
+            return host.getCancellation();
+        }
+
+        @Override
+        public UpdateCursor openInput() {
+            return Objects.requireNonNull(input);
+        }
+
+        @Override
+        public List<Row> readSystemRelation(String name, Row arguments) {
+            return host.readSystemRelation(name, arguments);
+        }
+
+        @Override
+        public long allocateSequenceValue(int sequenceId) {
+            int index = usedValueCounts.merge(sequenceId, 1, Integer::sum) - 1;
+            List<Long> values = sequenceValues.getOrDefault(sequenceId, List.of());
+            if (index < values.size()) {
+                return values.get(index);
+            }
+            long value = host.allocateSequenceValue(sequenceId);
+            if (readsTables() && updates != null) {
+                sequenceValues
+                        .computeIfAbsent(sequenceId, _ -> new ArrayList<>())
+                        .add(value);
+            }
+            return value;
+        }
+    }
+}

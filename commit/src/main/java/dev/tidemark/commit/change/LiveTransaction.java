@@ -1,0 +1,321 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequence of statements, evaluated in order at one timestamp, where each sees the changes of the earlier ones.
+ * Evaluation stops at the first statement that fails. Not thread-safe.
+ */
+public final class LiveTransaction implements AutoCloseable {
+    private final List<LiveStatement> statements = new ArrayList<>();
+    private final TransactionHost host;
+    private final WorkingSet workingSet;
+    private final RecordingSource source;
+    private final ChangeRouter router;
+    private final boolean mustStaySmall;
+    private final Set<Integer> unreadableTableIds = new HashSet<>();
+
+    private Catalog catalog;
+    private long timestamp;
+    private Overlay overlay = new Overlay();
+    private int succeededCount;
+    private @Nullable SqlError error;
+    private boolean hasUncheckedKeys;
+    private boolean readsUncheckedKeys;
+
+    /**
+     * Starts without statements.
+     *
+     * @param workingSet what is already known at {@code timestamp}
+     * @param mustStaySmall whether to throw {@link TooLargeException} instead of outgrowing one commit request
+     */
+    public LiveTransaction(
+            TransactionHost host, Catalog catalog, long timestamp, WorkingSet workingSet, boolean mustStaySmall) {
+        this.host = host;
+        this.catalog = catalog;
+        this.timestamp = timestamp;
+        this.workingSet = workingSet;
+        this.mustStaySmall = mustStaySmall;
+        source = new RecordingSource(host.getSource(), workingSet, timestamp, mustStaySmall);
+        router = new ChangeRouter(statements, host, mustStaySmall);
+    }
+
+    public void add(LiveStatement statement) {
+        statements.add(statement);
+    }
+
+    /** Declares that no statement will be added, so that nothing reads the changes of the last one. */
+    public void markComplete() {
+        router.markComplete();
+    }
+
+    /** Reads, in one round, what the statements that are not evaluated yet will certainly read. */
+    public void prefetch() {
+        List<ReadSpec> reads = new ArrayList<>();
+        for (LiveStatement statement : statements.subList(succeededCount, statements.size())) {
+            if (router.isStaged()) {
+                break;
+            }
+            if (statement.readsTables()) {
+                if (statements.size() > 1 && !statement.isHydrated()) {
+                    reads.addAll(statement.getInitialReads());
+                }
+                continue;
+            }
+            hydrateIfNecessary(statement);
+            if (!router.isStaged() && statement.resolve(catalog) == null) {
+                statement.getChanges().forEach(changes -> addProbe(changes, reads));
+            }
+        }
+        source.prefetch(reads);
+    }
+
+    /** Evaluates the remaining statements, up to the first that fails. */
+    public void evaluate() {
+        evaluateUpTo(statements.size());
+    }
+
+    /** Evaluates the remaining statements among the first {@code statementCount}, up to the first that fails. */
+    public void evaluateUpTo(int statementCount) {
+        while (error == null && succeededCount < statementCount) {
+            LiveStatement statement = statements.get(succeededCount);
+            if (hasUncheckedKeys && statement.readsTables()) {
+                // The statement could delete a duplicate that the stage holds, and so hide it from a later check.
+                readsUncheckedKeys = true;
+                checkStagedKeys();
+                if (error != null) {
+                    return;
+                }
+            }
+            statement.setSource(createSource(source, overlay));
+            hydrateIfNecessary(statement);
+            finishStatement(statement);
+        }
+    }
+
+    /** Moves to {@code newTimestamp}, and returns the number of updates that the working set took. */
+    public long advance(long newTimestamp) {
+        long updateCount = source.advance(newTimestamp);
+        timestamp = newTimestamp;
+        if (!isSmall()) {
+            advanceDataflows();
+        } else if (updateCount > 0) {
+            workingSet.removeHints();
+            resetReaders();
+        }
+        return updateCount;
+    }
+
+    /** Checks the keys of a staged transaction against each other and against the tables at the current timestamp. */
+    public void checkStagedKeys() {
+        if (error != null || !router.isStaged()) {
+            return;
+        }
+        error = host.validateStage(timestamp);
+        hasUncheckedKeys = false;
+        while (error != null && succeededCount > 0) {
+            if (statements.get(--succeededCount).insertsKeys()) {
+                break;
+            }
+        }
+    }
+
+    /** Moves the change sets to a stage, however small they are. */
+    public void startStaging() {
+        router.startStaging();
+    }
+
+    /** Removes all but the first {@code statementCount} statements. */
+    public void truncate(int statementCount) {
+        List<LiveStatement> removed = statements.subList(statementCount, statements.size());
+        router.retract(removed);
+        removed.forEach(LiveStatement::close);
+        removed.clear();
+        router.recount();
+        restartPass();
+    }
+
+    /** Returns {@code committed} as the next statement would see it. */
+    public DataSource overlayChanges(DataSource committed) {
+        Overlay copy = new Overlay();
+        statements.subList(0, succeededCount).forEach(statement -> copy.apply(statement.getChanges()));
+        return new OverlaySource(committed, catalog, timestamp, copy, copy, Set.copyOf(unreadableTableIds));
+    }
+
+    /** Replaces the catalog by a later one in which every statement has an equivalent plan. */
+    public void setCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public long getTimestamp() {
+        return timestamp;
+    }
+
+    public List<LiveStatement> getStatements() {
+        return Collections.unmodifiableList(statements);
+    }
+
+    /** Returns the number of statements before the one that fails, or before the first that is not evaluated. */
+    public int getSucceededCount() {
+        return succeededCount;
+    }
+
+    public @Nullable SqlError getError() {
+        return error;
+    }
+
+    /** Returns whether the working set holds everything that was read, and the commit request can hold every change. */
+    public boolean isSmall() {
+        return !router.isStaged() && source.getUncarriedReads().isEmpty();
+    }
+
+    public boolean isStaged() {
+        return router.isStaged();
+    }
+
+    /** Returns whether a statement read a table after staged insertions, whose keys must then stay absent until the commit. */
+    public boolean readsStagedKeys() {
+        return readsUncheckedKeys;
+    }
+
+    public List<CarriedRead> getCarriedReads() {
+        return workingSet.toReads();
+    }
+
+    public List<ReadSpec> getUncarriedReads() {
+        return source.getUncarriedReads().toSpecs();
+    }
+
+    @Override
+    public void close() {
+        statements.forEach(LiveStatement::close);
+    }
+
+    private void hydrateIfNecessary(LiveStatement statement) {
+        if (!statement.isHydrated()) {
+            statement.hydrate(timestamp, host, router);
+        }
+        if (mustStaySmall && !isSmall()) {
+            throw new TooLargeException();
+        }
+    }
+
+    private void finishStatement(LiveStatement statement) {
+        error = statement.resolve(catalog);
+        for (TableChanges changes : statement.getChanges()) {
+            error = error == null ? findKeyCollision(changes) : error;
+        }
+        if (error != null) {
+            return;
+        }
+        hasUncheckedKeys |= router.isStaged() && statement.insertsKeys();
+        ExecutablePlan plan = statement.getPlan();
+        TableDefinition table = plan == null ? null : plan.getTargetTable();
+        if (statement.getUpdates() == null && table != null) {
+            unreadableTableIds.add(table.id());
+        }
+        overlay.apply(statement.getChanges());
+        succeededCount++;
+    }
+
+    private @Nullable SqlError findKeyCollision(TableChanges changes) {
+        TableDefinition table = catalog.getTable(changes.tableId());
+        Set<Bytes> newKeys = getNewKeys(changes);
+        if (newKeys.isEmpty()) {
+            return null;
+        }
+        Map<Bytes, RowChange> earlierChanges = overlay.getChanges(table.id());
+        for (Iterator<Bytes> keys = newKeys.iterator(); keys.hasNext() && !earlierChanges.isEmpty(); ) {
+            RowChange earlier = earlierChanges.get(keys.next());
+            if (earlier != null && earlier.newRow() != null) {
+                return WriteExpansion.createUniqueViolation(table, earlier.newRow());
+            }
+            if (earlier != null) {
+                keys.remove();
+            }
+        }
+        List<Update> existingRows = router.isStaged() || newKeys.isEmpty() ? List.of() : source.probe(table, newKeys);
+        return existingRows.isEmpty()
+                ? null
+                : WriteExpansion.createUniqueViolation(
+                        table, existingRows.getFirst().row());
+    }
+
+    private void addProbe(TableChanges changes, List<ReadSpec> reads) {
+        Set<Bytes> newKeys = getNewKeys(changes);
+        if (!newKeys.isEmpty()) {
+            reads.add(ReadSpec.of(
+                    changes.tableId(),
+                    new KeyCondition.Equal(catalog.getTable(changes.tableId()).primaryKey(), newKeys)));
+        }
+    }
+
+    private Set<Bytes> getNewKeys(TableChanges changes) {
+        Set<Bytes> keys = new LinkedHashSet<>();
+        if (WriteExpansion.hasChosenKeys(catalog.getTable(changes.tableId()))) {
+            for (RowChange change : changes.changes()) {
+                if (change.oldRow() == null) {
+                    keys.add(change.key());
+                }
+            }
+        }
+        return keys;
+    }
+
+    private void resetReaders() {
+        statements.stream().filter(LiveStatement::readsTables).forEach(LiveStatement::reset);
+        router.recount();
+        restartPass();
+    }
+
+    private void restartPass() {
+        overlay = new Overlay();
+        unreadableTableIds.clear();
+        succeededCount = 0;
+        error = null;
+    }
+
+    /**
+     * Feeds every hydrated dataflow the new updates, and the changes in the change sets of the statements before it. The
+     * dataflows after a statement that fails now are left behind, so the caller must treat that failure as final.
+     */
+    private void advanceDataflows() {
+        Overlay previousOverlay = new Overlay();
+        restartPass();
+        while (error == null
+                && succeededCount < statements.size()
+                && statements.get(succeededCount).isHydrated()) {
+            LiveStatement statement = statements.get(succeededCount);
+            List<TableChanges> previousChanges = statement.getChanges();
+            statement.setSource(createSource(source, previousOverlay));
+            statement.advance(timestamp, router);
+            finishStatement(statement);
+            previousOverlay.apply(previousChanges);
+        }
+    }
+
+    private DataSource createSource(DataSource committed, Overlay previous) {
+        return new OverlaySource(committed, catalog, timestamp, overlay, previous, unreadableTableIds);
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowSelector;
+import dev.tidemark.sql.catalog.TableDefinition;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The net changes of the statements that a transaction has evaluated so far, which later statements see. Not thread-safe. */
+public final class Overlay {
+    private final Map<Integer, Map<Bytes, RowChange>> changesByTable = new Int2ObjectArrayMap<>(2);
+    private final List<TableChanges> additiveChanges = new ArrayList<>(0);
+
+    /** Returns the net changes of {@code effects}, which apply in order. */
+    public static List<TableChanges> merge(List<Effect> effects) {
+        if (effects.size() == 1) {
+            return effects.getFirst().changes();
+        }
+        Overlay overlay = new Overlay();
+        effects.forEach(effect -> overlay.apply(effect.changes()));
+        List<TableChanges> result = new ArrayList<>(overlay.additiveChanges);
+        overlay.changesByTable.forEach(
+                (tableId, changes) -> result.add(new TableChanges(tableId, false, new ArrayList<>(changes.values()))));
+        return result;
+    }
+
+    void apply(List<TableChanges> tables) {
+        for (TableChanges table : tables) {
+            if (table.additive()) {
+                additiveChanges.add(table);
+                continue;
+            }
+            Map<Bytes, RowChange> changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new LinkedHashMap<>());
+            table.changes().forEach(change -> changes.merge(change.key(), change, Overlay::compose));
+        }
+    }
+
+    Map<Bytes, RowChange> getChanges(int tableId) {
+        return changesByTable.getOrDefault(tableId, Map.of());
+    }
+
+    /** Returns the retractions and insertions that this overlay makes among the rows that {@code spec} selects. */
+    List<Update> select(ReadSpec spec, TableDefinition table) {
+        Map<Bytes, RowChange> changes = getChanges(spec.tableId());
+        List<Update> updates = new ArrayList<>();
+        if (changes.isEmpty()) {
+            return updates;
+        }
+        RowSelector selector = RowSelector.compile(spec);
+        Set<Bytes> keys = Updates.findPrimaryKeys(spec, table);
+        if (keys == null) {
+            changes.values().forEach(change -> Updates.addMatches(change, selector::matches, updates));
+            return updates;
+        }
+        for (Bytes key : keys) {
+            RowChange change = changes.get(key);
+            if (change != null) {
+                Updates.addMatches(change, selector::matchesFilter, updates);
+            }
+        }
+        return updates;
+    }
+
+    private static @Nullable RowChange compose(RowChange earlier, RowChange later) {
+        return Objects.equals(earlier.oldRow(), later.newRow())
+                ? null
+                : new RowChange(later.key(), earlier.oldRow(), later.newRow());
+    }
+}

@@ -1,0 +1,126 @@
+package dev.tidemark.commit.change;
+
+import com.google.common.math.LongMath;
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables as one statement of a transaction sees them: committed rows plus the changes of the earlier statements.
+ *
+ * @param current those changes at {@code currentTimestamp}
+ * @param previous those changes at the timestamp from which the statement is catching up
+ * @param unreadableTableIds the tables whose changes were too large to keep in an overlay
+ */
+record OverlaySource(
+        DataSource committed,
+        Catalog catalog,
+        long currentTimestamp,
+        Overlay current,
+        Overlay previous,
+        Set<Integer> unreadableTableIds)
+        implements DataSource {
+    @Override
+    public UpdateCursor read(ReadSpec spec, long timestamp) {
+        TableDefinition table = getReadableTable(spec);
+        List<Update> ownUpdates = (timestamp == currentTimestamp ? current : previous).select(spec, table);
+        if (ownUpdates.isEmpty()) {
+            return committed.read(spec, timestamp);
+        }
+        if (spec.reduction() instanceof ReadSpec.Accumulate) {
+            return new AdjustedCursor(committed.read(spec, timestamp), Set.of(), Updates.accumulate(spec, ownUpdates));
+        }
+        Set<Row> retractedRows = new HashSet<>();
+        List<Update> insertions = new ArrayList<>();
+        for (Update update : ownUpdates) {
+            if (update.diff() < 0) {
+                retractedRows.add(update.row());
+            } else {
+                insertions.add(update);
+            }
+        }
+        return new AdjustedCursor(
+                committed.read(extendLimit(spec, retractedRows.size()), timestamp), retractedRows, insertions);
+    }
+
+    @Override
+    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        TableDefinition table = getReadableTable(spec);
+        List<Update> ownUpdates = current.select(spec, table);
+        previous.select(spec, table).forEach(update -> ownUpdates.add(new Update(update.row(), -update.diff())));
+        UpdateCursor changes = committed.readChanges(spec, afterTimestamp, timestamp);
+        return ownUpdates.isEmpty()
+                ? changes
+                : new AdjustedCursor(changes, Set.of(), Updates.accumulate(spec, Updates.consolidate(ownUpdates)));
+    }
+
+    private TableDefinition getReadableTable(ReadSpec spec) {
+        TableDefinition table = catalog.getTable(spec.tableId());
+        if (unreadableTableIds.contains(table.id())) {
+            throw SqlError.of(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "cannot read table \"" + table.name() + "\" in a transaction that has written more than "
+                                    + Limits.MAX_READABLE_WRITE_ROWS + " rows or " + Limits.MAX_READABLE_WRITE_BYTES
+                                    + " bytes")
+                    .withHint("Commit the large write first.")
+                    .toException();
+        }
+        return table;
+    }
+
+    private static ReadSpec extendLimit(ReadSpec spec, int rowCount) {
+        return spec.reduction() instanceof ReadSpec.TopRows(List<SortKey> order, long limit)
+                ? new ReadSpec(
+                        spec.tableId(),
+                        spec.condition(),
+                        spec.filter(),
+                        new ReadSpec.TopRows(order, LongMath.saturatedAdd(limit, rowCount)))
+                : spec;
+    }
+
+    /** Omits some rows of a cursor and appends others. */
+    private static final class AdjustedCursor implements UpdateCursor {
+        private final UpdateCursor base;
+        private final Set<Row> omittedRows;
+        private final UpdateCursor appended;
+        private boolean baseFinished;
+
+        AdjustedCursor(UpdateCursor base, Set<Row> omittedRows, List<Update> appendedUpdates) {
+            this.base = base;
+            this.omittedRows = omittedRows;
+            this.appended = UpdateCursor.of(appendedUpdates);
+        }
+
+        @Override
+        public @Nullable List<Update> next() {
+            List<Update> batch = baseFinished ? null : base.next();
+            if (batch == null) {
+                baseFinished = true;
+                return appended.next();
+            }
+            return omittedRows.isEmpty()
+                    ? batch
+                    : batch.stream()
+                            .filter(update -> !omittedRows.contains(update.row()))
+                            .toList();
+        }
+
+        @Override
+        public void close() {
+            base.close();
+        }
+    }
+}

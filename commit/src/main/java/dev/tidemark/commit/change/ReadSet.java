@@ -1,0 +1,85 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads that a transaction depends on, without their rows. Equality reads that differ only in their keys are merged,
+ * and past a limit they widen to the range of those keys, so the size is bounded. Not thread-safe.
+ */
+public final class ReadSet {
+    private static final int MAX_KEY_COUNT = 16_384;
+
+    private final Set<ReadSpec> otherSpecs = new LinkedHashSet<>();
+    private final Map<ReadSpec, KeySet> keySets = new LinkedHashMap<>();
+
+    public void add(ReadSpec spec) {
+        ReadSpec selection = new ReadSpec(spec.tableId(), spec.condition(), spec.filter(), null);
+        if (spec.condition() instanceof KeyCondition.Equal equal) {
+            KeySet keySet = keySets.computeIfAbsent(WorkingSet.removeKeys(selection), _ -> new KeySet(equal.columns()));
+            equal.keys().forEach(keySet::add);
+        } else {
+            otherSpecs.add(selection);
+        }
+    }
+
+    /** Adds the row of {@code table} with {@code primaryKey}, whether it is present or absent. */
+    public void addKey(TableDefinition table, Bytes primaryKey) {
+        ReadSpec shape = ReadSpec.of(table.id(), new KeyCondition.Equal(table.primaryKey(), Set.of()));
+        keySets.computeIfAbsent(shape, _ -> new KeySet(table.primaryKey())).add(primaryKey);
+    }
+
+    public boolean isEmpty() {
+        return otherSpecs.isEmpty() && keySets.isEmpty();
+    }
+
+    public List<ReadSpec> toSpecs() {
+        if (isEmpty()) {
+            return List.of();
+        }
+        List<ReadSpec> specs = new ArrayList<>(otherSpecs);
+        keySets.forEach((shape, keySet) -> specs.add(shape.withCondition(keySet.toCondition())));
+        return specs;
+    }
+
+    private static final class KeySet {
+        private final List<Integer> columns;
+        private @Nullable Set<Bytes> keys = new HashSet<>();
+        private @Nullable Bytes minKey;
+        private Bytes maxKey = Bytes.EMPTY;
+
+        KeySet(List<Integer> columns) {
+            this.columns = columns;
+        }
+
+        void add(Bytes key) {
+            if (minKey == null || key.compareTo(minKey) < 0) {
+                minKey = key;
+            }
+            if (key.compareTo(maxKey) > 0) {
+                maxKey = key;
+            }
+            if (keys != null && keys.add(key) && keys.size() > MAX_KEY_COUNT) {
+                keys = null;
+            }
+        }
+
+        KeyCondition toCondition() {
+            return keys != null
+                    ? new KeyCondition.Equal(columns, Set.copyOf(keys))
+                    : new KeyCondition.Range(columns, Objects.requireNonNull(minKey), KeyCodec.getPrefixEnd(maxKey));
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads through a {@link WorkingSet}, and records every read: with its rows while they fit a commit request, and otherwise
+ * in a {@link ReadSet}. Not thread-safe.
+ */
+final class RecordingSource implements DataSource {
+    private final DataSource remote;
+    private final WorkingSet workingSet;
+    private final boolean mustStaySmall;
+    private final SizeBudget budget = SizeBudget.createSmall();
+    private final ReadSet uncarriedReads = new ReadSet();
+    private long currentTimestamp;
+
+    RecordingSource(DataSource remote, WorkingSet workingSet, long timestamp, boolean mustStaySmall) {
+        this.remote = remote;
+        this.workingSet = workingSet;
+        this.currentTimestamp = timestamp;
+        this.mustStaySmall = mustStaySmall;
+    }
+
+    ReadSet getUncarriedReads() {
+        return uncarriedReads;
+    }
+
+    /** Moves the working set to {@code timestamp} and returns the number of updates that it took. */
+    long advance(long timestamp) {
+        long updateCount = workingSet.advance(remote, currentTimestamp, timestamp);
+        currentTimestamp = timestamp;
+        return updateCount;
+    }
+
+    /** Reads whatever of {@code specs} is missing, all at once. It gives up on a read that does not fit the budget. */
+    void prefetch(List<ReadSpec> specs) {
+        Map<ReadSpec, Set<Bytes>> keysByShape = new LinkedHashMap<>();
+        List<Update> knownRows = new ArrayList<>();
+        for (ReadSpec spec : specs) {
+            ReadSpec missing = workingSet.lookUp(spec, knownRows);
+            if (missing != null) {
+                keysByShape
+                        .computeIfAbsent(WorkingSet.removeKeys(missing), _ -> new HashSet<>())
+                        .addAll(WorkingSet.getKeys(missing));
+            }
+        }
+        List<Fetch> fetches = new ArrayList<>();
+        try {
+            keysByShape.forEach(
+                    (shape, keys) -> fetches.add(new Fetch(WorkingSet.withKeys(shape, keys), List.of(), false)));
+            fetches.forEach(Fetch::readWhileCarried);
+        } finally {
+            fetches.forEach(Fetch::close);
+        }
+    }
+
+    /** Returns the rows of {@code table} that have one of {@code keys}, and carries them whatever the budget. */
+    List<Update> probe(TableDefinition table, Set<Bytes> keys) {
+        List<Update> rows = new ArrayList<>();
+        ReadSpec missing =
+                workingSet.lookUp(ReadSpec.of(table.id(), new KeyCondition.Equal(table.primaryKey(), keys)), rows);
+        if (missing != null) {
+            List<Update> fetchedRows = new ArrayList<>();
+            remote.read(missing, currentTimestamp).drain(fetchedRows::add);
+            workingSet.add(missing, fetchedRows);
+            rows.addAll(fetchedRows);
+        }
+        return rows;
+    }
+
+    @Override
+    public UpdateCursor read(ReadSpec spec, long timestamp) {
+        if (timestamp != currentTimestamp) {
+            recordUncarried(spec);
+            return remote.read(spec, timestamp);
+        }
+        List<Update> knownRows = new ArrayList<>();
+        ReadSpec missing = workingSet.lookUp(spec, knownRows);
+        return missing == null ? UpdateCursor.of(knownRows) : new Fetch(missing, knownRows, true);
+    }
+
+    @Override
+    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        return remote.readChanges(spec, afterTimestamp, timestamp);
+    }
+
+    private void recordUncarried(ReadSpec spec) {
+        if (!WorkingSet.isHint(spec)) {
+            uncarriedReads.add(spec);
+        }
+    }
+
+    /** A remote read that keeps its rows for the working set until they exceed the budget. */
+    private final class Fetch implements UpdateCursor {
+        private final ReadSpec spec;
+        private final boolean isDependency;
+        private final UpdateCursor cursor;
+        private List<Update> knownRows;
+        private @Nullable List<Update> fetchedRows = new ArrayList<>();
+        private long fetchedBytes;
+
+        Fetch(ReadSpec spec, List<Update> knownRows, boolean isDependency) {
+            this.spec = spec;
+            this.knownRows = knownRows;
+            this.isDependency = isDependency;
+            cursor = remote.read(spec, currentTimestamp);
+        }
+
+        void readWhileCarried() {
+            while (fetchedRows != null) {
+                next();
+            }
+        }
+
+        @Override
+        public @Nullable List<Update> next() {
+            if (!knownRows.isEmpty()) {
+                List<Update> batch = knownRows;
+                knownRows = List.of();
+                return batch;
+            }
+            List<Update> batch = cursor.next();
+            if (fetchedRows != null) {
+                carry(fetchedRows, batch);
+            }
+            return batch;
+        }
+
+        @Override
+        public void close() {
+            cursor.close();
+            if (fetchedRows != null) {
+                stopCarrying();
+            }
+        }
+
+        private void carry(List<Update> rows, @Nullable List<Update> batch) {
+            if (batch != null) {
+                rows.addAll(batch);
+                batch.forEach(update -> fetchedBytes += update.row().getEncoded().length);
+            }
+            int rowCount = Math.max(rows.size(), WorkingSet.getKeys(spec).size());
+            if (!budget.hasRoomFor(rowCount, fetchedBytes)) {
+                stopCarrying();
+                if (mustStaySmall && isDependency) {
+                    throw new TooLargeException();
+                }
+            } else if (batch == null) {
+                budget.add(rowCount, fetchedBytes);
+                workingSet.add(spec, rows);
+                fetchedRows = null;
+            }
+        }
+
+        private void stopCarrying() {
+            fetchedRows = null;
+            if (isDependency) {
+                recordUncarried(spec);
+            }
+        }
+    }
+}

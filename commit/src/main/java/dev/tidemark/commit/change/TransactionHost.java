@@ -1,0 +1,26 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.dataflow.source.DataSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link LiveTransaction} needs from the node that runs it. A host that lacks something throws {@link TooLargeException}. */
+public interface TransactionHost {
+    DataSource getSource();
+
+    Cancellation getCancellation();
+
+    /** Appends {@code update} to the transaction's stage. */
+    void stage(TableUpdate update);
+
+    /** Returns the 23505 error that the staged updates would cause right after {@code timestamp}, if any. */
+    @Nullable
+    SqlError validateStage(long timestamp);
+
+    long allocateSequenceValue(int sequenceId);
+
+    List<Row> readSystemRelation(String name, Row arguments);
+}

@@ -1,0 +1,76 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Multiset;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Operations on lists of updates. */
+public final class Updates {
+    private Updates() {}
+
+    /** Sums the diffs of equal rows and drops the zeros. */
+    public static List<Update> consolidate(List<Update> updates) {
+        Multiset<Row> rows = new Multiset<>();
+        updates.forEach(update -> rows.add(update.row(), update.diff()));
+        List<Update> result = new ArrayList<>(rows.getDistinctCount());
+        rows.forEach((row, diff) -> result.add(new Update(row, diff)));
+        return result;
+    }
+
+    /** Applies the accumulation of {@code spec}, if it has one, to updates that the spec selects. */
+    public static List<Update> accumulate(ReadSpec spec, List<Update> updates) {
+        if (updates.isEmpty() || !(spec.reduction() instanceof ReadSpec.Accumulate accumulate)) {
+            return updates;
+        }
+        Accumulator accumulator = new Accumulator(accumulate.accumulation());
+        updates.forEach(update -> accumulator.add(update.row(), update.diff()));
+        return accumulator.drain();
+    }
+
+    /** Adds the sides of {@code change} that {@code selector} accepts to {@code updates}, as a retraction and an insertion. */
+    public static void addMatches(RowChange change, Predicate<Row> selector, List<Update> updates) {
+        Row oldRow = change.oldRow();
+        Row newRow = change.newRow();
+        if (oldRow != null && selector.test(oldRow)) {
+            updates.add(new Update(oldRow, -1));
+        }
+        if (newRow != null && selector.test(newRow)) {
+            updates.add(new Update(newRow, 1));
+        }
+    }
+
+    /** Returns the keys of {@code spec} if it selects by equality on the whole primary key of {@code table}. */
+    public static @Nullable Set<Bytes> findPrimaryKeys(ReadSpec spec, TableDefinition table) {
+        return spec.condition() instanceof KeyCondition.Equal equal
+                        && equal.columns().equals(table.primaryKey())
+                ? equal.keys()
+                : null;
+    }
+
+    static List<Update> sumAdditiveRows(List<Update> updates, int keyWidth) {
+        Map<Bytes, Row> rowsByKey = new LinkedHashMap<>();
+        for (Update update : updates) {
+            Row row = update.row();
+            rowsByKey.merge(
+                    KeyCodec.encodeRow(row.slice(0, keyWidth)),
+                    row,
+                    (left, right) -> AdditiveRows.add(left, right, keyWidth));
+        }
+        return rowsByKey.values().stream().map(row -> new Update(row, 1)).toList();
+    }
+}

@@ -1,0 +1,177 @@
+package dev.tidemark.commit.change;
+
+import com.google.common.base.Verify;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and their results at one timestamp. Applying the updates that match the reads moves the results to a later
+ * timestamp, so statements can be evaluated again without reading a table. Not thread-safe.
+ */
+public final class WorkingSet {
+    /** Groups by spec. Plain equality reads that differ only in their keys share a group. */
+    private final Map<ReadSpec, Group> groups = new LinkedHashMap<>();
+
+    public static WorkingSet of(List<CarriedRead> reads) {
+        WorkingSet workingSet = new WorkingSet();
+        reads.forEach(read -> workingSet.add(read.spec(), read.rows()));
+        return workingSet;
+    }
+
+    /** Returns whether the result of {@code spec} only guides the choice of other reads, so that nothing depends on it. */
+    public static boolean isHint(ReadSpec spec) {
+        return spec.reduction() instanceof ReadSpec.TopRows;
+    }
+
+    /** Adds the known rows of {@code spec} to {@code rows}, and returns the part of it that is not known, if any. */
+    @Nullable
+    ReadSpec lookUp(ReadSpec spec, List<Update> rows) {
+        Group group = groups.get(removeKeys(spec));
+        if (group == null) {
+            return spec;
+        }
+        Set<Bytes> missingKeys = null;
+        for (Bytes key : getKeys(spec)) {
+            List<Update> known = group.rowsByKey.get(key);
+            if (known != null) {
+                rows.addAll(known);
+            } else {
+                missingKeys = missingKeys == null ? new HashSet<>() : missingKeys;
+                missingKeys.add(key);
+            }
+        }
+        return missingKeys == null ? null : group.createSpec(missingKeys);
+    }
+
+    /** Records the complete result of {@code spec}. */
+    void add(ReadSpec spec, List<Update> rows) {
+        Group group = groups.computeIfAbsent(removeKeys(spec), Group::new);
+        Map<Bytes, List<Update>> rowsByKey = group.splitByKey(rows);
+        for (Bytes key : getKeys(spec)) {
+            group.rowsByKey.putIfAbsent(key, rowsByKey.getOrDefault(key, List.of()));
+        }
+    }
+
+    /** Applies the changes in {@code (afterTimestamp, timestamp]} and returns how many there were. */
+    public long advance(DataSource source, long afterTimestamp, long timestamp) {
+        Map<Group, UpdateCursor> cursors = new LinkedHashMap<>();
+        long updateCount = 0;
+        try {
+            for (Group group : groups.values()) {
+                if (!isHint(group.shape)) {
+                    cursors.put(group, source.readChanges(group.createSpec(), afterTimestamp, timestamp));
+                }
+            }
+            for (Map.Entry<Group, UpdateCursor> entry : cursors.entrySet()) {
+                updateCount += entry.getKey().apply(entry.getValue());
+            }
+        } finally {
+            cursors.values().forEach(UpdateCursor::close);
+        }
+        return updateCount;
+    }
+
+    /** Forgets the hints, so that the next evaluation reads current ones. */
+    void removeHints() {
+        groups.keySet().removeIf(WorkingSet::isHint);
+    }
+
+    public List<CarriedRead> toReads() {
+        List<CarriedRead> reads = new ArrayList<>(groups.size());
+        for (Group group : groups.values()) {
+            List<Update> rows = new ArrayList<>();
+            group.rowsByKey.values().forEach(rows::addAll);
+            reads.add(new CarriedRead(group.createSpec(), rows));
+        }
+        return reads;
+    }
+
+    /** Returns the group of {@code spec}: the spec itself, without its keys if it is a plain equality read. */
+    static ReadSpec removeKeys(ReadSpec spec) {
+        KeyCondition.Equal equal = findPlainEquality(spec);
+        return equal == null ? spec : spec.withCondition(new KeyCondition.Equal(equal.columns(), Set.of()));
+    }
+
+    /** Returns the keys of a plain equality read, and one placeholder key for any other. */
+    static Set<Bytes> getKeys(ReadSpec spec) {
+        KeyCondition.Equal equal = findPlainEquality(spec);
+        return equal == null ? Set.of(Bytes.EMPTY) : equal.keys();
+    }
+
+    /** Returns the read of {@code keys} in the group {@code shape}. */
+    static ReadSpec withKeys(ReadSpec shape, Set<Bytes> keys) {
+        KeyCondition.Equal equal = findPlainEquality(shape);
+        return equal == null ? shape : shape.withCondition(new KeyCondition.Equal(equal.columns(), keys));
+    }
+
+    private static KeyCondition.@Nullable Equal findPlainEquality(ReadSpec spec) {
+        return spec.reduction() == null && spec.condition() instanceof KeyCondition.Equal equal ? equal : null;
+    }
+
+    private static final class Group {
+        private final ReadSpec shape;
+        private final Map<Bytes, List<Update>> rowsByKey = new HashMap<>(4);
+
+        Group(ReadSpec shape) {
+            this.shape = shape;
+        }
+
+        ReadSpec createSpec() {
+            return createSpec(
+                    rowsByKey.size() == 1
+                            ? Set.of(rowsByKey.keySet().iterator().next())
+                            : new HashSet<>(rowsByKey.keySet()));
+        }
+
+        ReadSpec createSpec(Set<Bytes> keys) {
+            return withKeys(shape, keys);
+        }
+
+        Map<Bytes, List<Update>> splitByKey(List<Update> updates) {
+            KeyCondition.Equal equal = findPlainEquality(shape);
+            if (equal == null) {
+                return Map.of(Bytes.EMPTY, updates);
+            }
+            Map<Bytes, List<Update>> result = new HashMap<>();
+            for (Update update : updates) {
+                result.computeIfAbsent(KeyCodec.encodeColumns(update.row(), equal.columns()), _ -> new ArrayList<>(2))
+                        .add(update);
+            }
+            return result;
+        }
+
+        int apply(UpdateCursor cursor) {
+            List<Update> changes = new ArrayList<>();
+            cursor.drain(changes::add);
+            if (!changes.isEmpty()) {
+                splitByKey(changes).forEach((key, keyChanges) -> rowsByKey.merge(key, keyChanges, this::combine));
+            }
+            return changes.size();
+        }
+
+        private List<Update> combine(List<Update> rows, List<Update> changes) {
+            List<Update> all = new ArrayList<>(rows);
+            all.addAll(changes);
+            if (shape.reduction() instanceof ReadSpec.Accumulate accumulate) {
+                return Updates.sumAdditiveRows(
+                        all, accumulate.accumulation().keys().size());
+            }
+            List<Update> result = Updates.consolidate(all);
+            result.forEach(update -> Verify.verify(update.diff() == 1, "row has multiplicity %s", update.diff()));
+            return result;
+        }
+    }
+}

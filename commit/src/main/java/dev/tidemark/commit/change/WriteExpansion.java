@@ -1,0 +1,97 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.value.ValueFormats;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the output rows of a write plan into updates to its table and to the key tables of its unique constraints. */
+public final class WriteExpansion {
+    private WriteExpansion() {}
+
+    /** Passes the updates of the row {@code output} of a {@link StatementPlan.Write} to {@code consumer}. */
+    public static void expand(TableDefinition table, Row output, long diff, Consumer<TableUpdate> consumer) {
+        Row oldRow = (Row) output.get(StatementPlan.Write.OLD_ROW);
+        Row newRow = (Row) output.get(StatementPlan.Write.NEW_ROW);
+        Bytes oldKey = oldRow == null ? null : table.encodePrimaryKey(oldRow);
+        if (oldRow != null) {
+            consumer.accept(new TableUpdate(table.id(), Objects.requireNonNull(oldKey), oldRow, -diff, false));
+        }
+        if (newRow != null) {
+            Bytes newKey = table.encodePrimaryKey(newRow);
+            boolean isNewKey = !newKey.equals(oldKey) && hasChosenKeys(table);
+            consumer.accept(new TableUpdate(table.id(), newKey, newRow, diff, isNewKey));
+        }
+        for (TableDefinition.UniqueConstraint constraint : table.uniqueConstraints()) {
+            Row oldKeyRow = projectUniqueKey(oldRow, constraint);
+            Row newKeyRow = projectUniqueKey(newRow, constraint);
+            if (Objects.equals(oldKeyRow, newKeyRow)) {
+                continue;
+            }
+            if (oldKeyRow != null) {
+                consumer.accept(new TableUpdate(
+                        constraint.keyTableId(), KeyCodec.encodeRow(oldKeyRow), oldKeyRow, -diff, false));
+            }
+            if (newKeyRow != null) {
+                consumer.accept(
+                        new TableUpdate(constraint.keyTableId(), KeyCodec.encodeRow(newKeyRow), newKeyRow, diff, true));
+            }
+        }
+    }
+
+    /** Returns the RETURNING row in {@code output}, if the statement has one. */
+    public static @Nullable Row findReturningRow(Row output) {
+        return (Row) output.get(StatementPlan.Write.RETURNING_ROW);
+    }
+
+    /** Returns the 23505 error for {@code row} of {@code table}. */
+    public static SqlError createUniqueViolation(TableDefinition table, Row row) {
+        List<String> names = new ArrayList<>();
+        List<String> values = new ArrayList<>();
+        for (int index : table.primaryKey()) {
+            ColumnDefinition column = table.columns().get(index);
+            names.add(column.name());
+            values.add(ValueFormats.formatText(Objects.requireNonNull(row.get(index)), column.type(), ZoneOffset.UTC));
+        }
+        return SqlError.of(
+                        SqlState.UNIQUE_VIOLATION,
+                        "duplicate key value violates unique constraint \"" + table.primaryKeyName() + "\"")
+                .withDetail(
+                        "Key (" + String.join(", ", names) + ")=(" + String.join(", ", values) + ") already exists.")
+                .withConstraintName(table.primaryKeyName());
+    }
+
+    /** Returns whether inserted keys can collide. Hidden row ids are unique by construction, and additive rows are summed. */
+    static boolean hasChosenKeys(TableDefinition table) {
+        return table.kind() != TableKind.ACCUMULATION
+                && !(table.kind() == TableKind.BASE
+                        && table.columns().get(table.primaryKey().getFirst()).hidden());
+    }
+
+    private static @Nullable Row projectUniqueKey(@Nullable Row row, TableDefinition.UniqueConstraint constraint) {
+        if (row == null) {
+            return null;
+        }
+        Object[] values = new Object[constraint.columns().size()];
+        for (int index = 0; index < values.length; index++) {
+            Object value = row.get(constraint.columns().get(index));
+            if (value == null) {
+                return null;
+            }
+            values[index] = value;
+        }
+        return Row.of(values);
+    }
+}

@@ -1,0 +1,17 @@
+/**
+ * Change sets and read sets: what a transaction wants to write, and what that depends on, at one timestamp.
+ *
+ * <p>{@link dev.tidemark.commit.change.LiveTransaction} evaluates statements and moves them to later timestamps. A
+ * gateway runs it against the workers, and the sequencer runs it against the rows that a request carries and its tail.
+ *
+ * <table>
+ *   <caption>How a transaction catches up</caption>
+ *   <tr><th>Size</th><th>Holds</th><th>Catch-up</th></tr>
+ *   <tr><td>small</td><td>every row it read, in a working set</td><td>update those rows, evaluate again in memory</td></tr>
+ *   <tr><td>large</td><td>live dataflows and a description of its reads</td><td>feed the new updates to the dataflows</td></tr>
+ * </table>
+ */
+@NullMarked
+package dev.tidemark.commit.change;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,159 @@
+package dev.tidemark.commit.cluster;
+
+import com.google.common.base.Verify;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.codec.Codec;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every log replica derives from the control records. It is immutable.
+ *
+ * @param lastTimestamp the last timestamp of the last applied entry
+ * @param since the oldest timestamp that workers must keep readable
+ * @param outcomesSince the timestamp from which all outcomes are retained
+ * @param sequences how many values of each sequence have been handed out
+ * @param fencedSessionIds the sessions that may not write any more, oldest first
+ */
+public record ClusterState(
+        long lastTimestamp,
+        Catalog catalog,
+        Topology topology,
+        long since,
+        long outcomesSince,
+        Map<Long, OpenStage> stages,
+        Map<Integer, Long> sequences,
+        Set<String> fencedSessionIds) {
+    public static final ClusterState INITIAL =
+            new ClusterState(0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of());
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_FENCED_SESSION_COUNT = 50_000;
+    private static final Codec<ClusterState> CODEC = Codec.of(ClusterState.class);
+
+    /**
+     * A stage that is neither committed nor dropped.
+     *
+     * @param chunkBits a {@link BitSet} of the sequence numbers that have been appended
+     */
+    public record OpenStage(long gatewayInstance, Bytes chunkBits) {
+        public boolean hasChunk(int sequence) {
+            return getChunks().get(sequence);
+        }
+
+        /** Returns whether the appended chunks are exactly those numbered from 0 to {@code chunkCount - 1}. */
+        public boolean isComplete(int chunkCount) {
+            BitSet chunks = getChunks();
+            return chunks.length() == chunkCount && chunks.cardinality() == chunkCount;
+        }
+
+        private OpenStage withChunk(int sequence) {
+            BitSet chunks = getChunks();
+            chunks.set(sequence);
+            return new OpenStage(gatewayInstance, Bytes.wrap(chunks.toByteArray()));
+        }
+
+        private BitSet getChunks() {
+            return BitSet.valueOf(chunkBits.getArray());
+        }
+    }
+
+    public static ClusterState decode(Bytes encoded) {
+        ByteReader reader = new ByteReader(encoded.getArray());
+        int version = reader.readByte();
+        Verify.verify(
+                version == FORMAT_VERSION,
+                "cluster state format version %s is not supported; expected %s",
+                version,
+                FORMAT_VERSION);
+        return CODEC.read(reader);
+    }
+
+    public Bytes encode() {
+        ByteWriter writer = new ByteWriter(4096);
+        writer.writeByte(FORMAT_VERSION);
+        CODEC.write(writer, this);
+        return Bytes.wrap(writer.toByteArray());
+    }
+
+    public ClusterState withLastTimestamp(long timestamp) {
+        return new ClusterState(
+                timestamp, catalog, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
+    }
+
+    public ClusterState apply(ControlRecord record) {
+        return switch (record) {
+            case ControlRecord.CatalogChanged(Catalog newCatalog) ->
+                new ClusterState(
+                        lastTimestamp, newCatalog, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
+            case ControlRecord.TopologyChanged(Topology newTopology) ->
+                new ClusterState(
+                        lastTimestamp, catalog, newTopology, since, outcomesSince, stages, sequences, fencedSessionIds);
+            case ControlRecord.RetentionAdvanced retention ->
+                new ClusterState(
+                        lastTimestamp,
+                        catalog,
+                        topology,
+                        Math.max(since, retention.since()),
+                        Math.max(outcomesSince, retention.outcomesSince()),
+                        stages,
+                        sequences,
+                        fencedSessionIds);
+            case ControlRecord.StageOpened opened ->
+                withStage(opened.stageId(), new OpenStage(opened.gatewayInstance(), Bytes.EMPTY));
+            case ControlRecord.ChunkAppended chunk ->
+                withStage(
+                        chunk.stageId(),
+                        Objects.requireNonNull(stages.get(chunk.stageId())).withChunk(chunk.sequence()));
+            case ControlRecord.StageCommitted(long stageId) -> withStage(stageId, null);
+            case ControlRecord.StageDropped(long stageId) -> withStage(stageId, null);
+            case ControlRecord.SequenceAdvanced sequence ->
+                new ClusterState(
+                        lastTimestamp,
+                        catalog,
+                        topology,
+                        since,
+                        outcomesSince,
+                        stages,
+                        copyWith(sequences, sequence.sequenceId(), sequence.allocatedCount()),
+                        fencedSessionIds);
+            case ControlRecord.SessionFenced(String sessionId) -> withFencedSession(sessionId);
+        };
+    }
+
+    private ClusterState withStage(long stageId, @Nullable OpenStage stage) {
+        return new ClusterState(
+                lastTimestamp,
+                catalog,
+                topology,
+                since,
+                outcomesSince,
+                copyWith(stages, stageId, stage),
+                sequences,
+                fencedSessionIds);
+    }
+
+    private ClusterState withFencedSession(String sessionId) {
+        LinkedHashSet<String> sessionIds = new LinkedHashSet<>(fencedSessionIds);
+        sessionIds.add(sessionId);
+        if (sessionIds.size() > MAX_FENCED_SESSION_COUNT) {
+            sessionIds.removeFirst();
+        }
+        return new ClusterState(lastTimestamp, catalog, topology, since, outcomesSince, stages, sequences, sessionIds);
+    }
+
+    private static <K, V> Map<K, V> copyWith(Map<K, V> map, K key, @Nullable V value) {
+        Map<K, V> copy = new TreeMap<>(map);
+        copy.compute(key, (_, _) -> value);
+        return copy;
+    }
+}

@@ -1,0 +1,42 @@
+package dev.tidemark.commit.protocol;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that the log leader serves. */
+public final class SequencerProtocol {
+    public static final Endpoint<SequencerRequest, SequencerResponse> SUBMIT =
+            Endpoint.of("sequencer.submit", Lane.INTERACTIVE, SequencerRequest.class, SequencerResponse.class);
+
+    /** Returns a state that includes everything committed before the call. Reads take their timestamp from it. */
+    public static final Endpoint<StateRequest, StateResponse> GET_STATE =
+            Endpoint.of("sequencer.get-state", Lane.INTERACTIVE, StateRequest.class, StateResponse.class);
+
+    /** Returns the keys on which the sequencer has recently folded most often. */
+    public static final Endpoint<Empty, ContendedKeys> GET_CONTENDED_KEYS =
+            Endpoint.of("sequencer.get-contended-keys", Lane.CONTROL, Empty.class, ContendedKeys.class);
+
+    private SequencerProtocol() {}
+
+    /** The versions that the caller has. */
+    public record StateRequest(long catalogVersion, long topologyVersion) {}
+
+    /** The state at {@code timestamp}. The catalog and the topology are absent if the caller has them. */
+    public record StateResponse(
+            long timestamp,
+            @Nullable Catalog catalog,
+            @Nullable Topology topology,
+            long outcomesSince) {}
+
+    /** The most contended keys, in descending order of conflicts. */
+    public record ContendedKeys(List<ContendedKey> keys) {}
+
+    /** A row that commits have conflicted on. {@code key} holds the values of its primary key. */
+    public record ContendedKey(int tableId, Row key, long conflictCount) {}
+}

@@ -1,0 +1,37 @@
+package dev.tidemark.commit.protocol;
+
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Bytes;
+import java.util.List;
+
+/** What a gateway or the cluster controller asks of the sequencer. Every response is sent after a log entry commits. */
+public sealed interface SequencerRequest
+        permits CommitRequest,
+                SequencerRequest.Barrier,
+                SequencerRequest.Fence,
+                SequencerRequest.OpenStage,
+                SequencerRequest.AppendChunk,
+                SequencerRequest.AllocateSequence,
+                SequencerRequest.Propose {
+    /** Makes every request for {@code ids} that was sent earlier end in a mismatch, unless it has already committed. */
+    record Barrier(List<TransactionId> ids) implements SequencerRequest {}
+
+    /** Records that {@code id}, which has no outcome at {@code readTimestamp}, will never commit. */
+    record Fence(TransactionId id, long readTimestamp) implements SequencerRequest {}
+
+    /** Opens a stage, whose id is the timestamp of the response. */
+    record OpenStage(long gatewayInstance) implements SequencerRequest {}
+
+    /** Appends chunks under one sequence number. Repeating it has no effect. */
+    record AppendChunk(long stageId, int sequence, List<ChunkData> chunks) implements SequencerRequest {}
+
+    /** Hands out the next {@code count} values of a sequence. The value of the response is the first of them. */
+    record AllocateSequence(int sequenceId, int count) implements SequencerRequest {}
+
+    /** Appends a record that changes the topology or retention, drops a stage or fences a session. */
+    record Propose(ControlRecord record) implements SequencerRequest {}
+
+    /** The staged updates of one table in one partition, as {@link LogFormat#writeUpdate} wrote them. */
+    record ChunkData(int partition, int tableId, Bytes updates) {}
+}

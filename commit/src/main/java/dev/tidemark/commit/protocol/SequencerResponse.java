@@ -1,0 +1,45 @@
+package dev.tidemark.commit.protocol;
+
+import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.core.SqlError;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer of the sequencer. */
+public sealed interface SequencerResponse {
+    /**
+     * The statements were ordered in the log.
+     *
+     * @param timestamps the timestamps of the leading transactions that committed
+     * @param folded the results, if they differ from those in the request
+     * @param lastTimestamp the last timestamp that the request took; that of the error if a statement fails
+     */
+    record Committed(List<Long> timestamps, @Nullable Folded folded, long lastTimestamp) implements SequencerResponse {}
+
+    /**
+     * Nothing was written. The request must catch up to {@code timestamp}.
+     *
+     * @param reserved whether commits that match the read set are now deferred
+     * @param retryDelayMicros how long to wait until a reservation can be granted
+     */
+    record Mismatch(long timestamp, boolean reserved, long retryDelayMicros) implements SequencerResponse {}
+
+    /** Nothing was written, because the catalog has changed. */
+    record CatalogMismatch() implements SequencerResponse {}
+
+    /** Nothing was written. */
+    record Refused(SqlError error) implements SequencerResponse {}
+
+    /** A request other than a commit took effect at or before {@code timestamp}. */
+    record Done(long timestamp, long value) implements SequencerResponse {}
+
+    /** The request may or may not have taken effect. */
+    record Indeterminate() implements SequencerResponse {}
+
+    /**
+     * The results after folding {@code updateCount} updates.
+     *
+     * @param outputs those of the statements before the first that fails; for a staged statement, its corrections to the rows
+     */
+    record Folded(List<StatementOutput> outputs, @Nullable SqlError error, long updateCount) {}
+}

@@ -1,0 +1,184 @@
+package dev.tidemark.commit.sequencer;
+
+import dev.tidemark.commit.change.Effect;
+import dev.tidemark.commit.change.TableChanges;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowSelector;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read sets that are protected for one catch-up round trip. They only delay commits, so no result depends on them.
+ *
+ * <p>The holder of a reservation yields only to older holders, so the oldest always makes progress. A reservation is
+ * <em>wide</em> on a table if it covers more than a list of keys. After a wide one has deferred a commit, the table gets
+ * none for 19 times as long, so that they take at most 5% of the time.
+ */
+final class Reservations {
+    static final long MAX_TIMEOUT_MICROS = 100_000;
+
+    private static final int MAX_ACTIVE_COUNT = 64;
+    private static final int WIDE_PAUSE_FACTOR = 19;
+    private static final long RETRY_DELAY_MICROS = 5_000;
+
+    private final Map<Long, Reservation> active = new LinkedHashMap<>();
+    private final Map<Integer, WideTurn> wideTurns = new HashMap<>();
+
+    boolean isEmpty() {
+        return active.isEmpty();
+    }
+
+    /** Returns whether a reservation of another transaction covers one of {@code effects} or a table of the request's stage. */
+    boolean defers(CommitRequest request, List<Effect> effects) {
+        Reservation own = request.reservation() == null
+                ? null
+                : active.get(request.reservation().ownerId());
+        for (Reservation reservation : active.values()) {
+            boolean hasPriority = own == null || Reservation.AGE_ORDER.compare(reservation, own) < 0;
+            if (hasPriority && reservation.covers(request, effects)) {
+                reservation.hasDeferred = true;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Grants the reservation that {@code request} asks for and returns 0, or returns how many microseconds to wait first. */
+    long tryGrant(CommitRequest request, CommitRequest.ReservationRequest terms, long nowMicros) {
+        if (active.size() >= MAX_ACTIVE_COUNT) {
+            return RETRY_DELAY_MICROS;
+        }
+        Reservation reservation = new Reservation(request, terms, nowMicros);
+        long delayMicros = 0;
+        for (int tableId : reservation.wideTableIds) {
+            delayMicros = Math.max(delayMicros, getWideTurn(tableId).getDelayMicros(reservation, nowMicros));
+        }
+        if (delayMicros == 0) {
+            active.put(terms.ownerId(), reservation);
+            reservation.wideTableIds.forEach(tableId -> getWideTurn(tableId).start());
+        }
+        return delayMicros;
+    }
+
+    /** Ends the reservation of {@code request}, and returns whether it had one. */
+    boolean release(CommitRequest request, long nowMicros) {
+        Reservation reservation = request.reservation() == null
+                ? null
+                : active.remove(request.reservation().ownerId());
+        if (reservation != null) {
+            finish(reservation, nowMicros);
+        }
+        return reservation != null;
+    }
+
+    /** Ends the reservations that have timed out, and returns whether there were any. */
+    boolean expire(long nowMicros) {
+        List<Reservation> expired = active.values().stream()
+                .filter(reservation -> reservation.expiryMicros <= nowMicros)
+                .toList();
+        for (Reservation reservation : expired) {
+            active.remove(reservation.ownerId);
+            finish(reservation, nowMicros);
+        }
+        return !expired.isEmpty();
+    }
+
+    private void finish(Reservation reservation, long nowMicros) {
+        long pauseMicros = reservation.hasDeferred
+                ? WIDE_PAUSE_FACTOR * Math.min(nowMicros - reservation.grantMicros, MAX_TIMEOUT_MICROS)
+                : 0;
+        reservation.wideTableIds.forEach(tableId -> getWideTurn(tableId).finish(nowMicros + pauseMicros));
+    }
+
+    private WideTurn getWideTurn(int tableId) {
+        return wideTurns.computeIfAbsent(tableId, _ -> new WideTurn());
+    }
+
+    /** Spaces the wide reservations of one table, and keeps the next one for the oldest transaction that has asked. */
+    private static final class WideTurn {
+        private boolean inUse;
+        private long availableMicros = Long.MIN_VALUE;
+        private @Nullable Reservation oldestWaiter;
+        private long waiterExpiryMicros;
+
+        long getDelayMicros(Reservation candidate, long nowMicros) {
+            boolean isFirst = oldestWaiter == null
+                    || waiterExpiryMicros <= nowMicros
+                    || Reservation.AGE_ORDER.compare(candidate, oldestWaiter) <= 0;
+            boolean isPaused = nowMicros < availableMicros;
+            if (isFirst && !inUse && !isPaused) {
+                return 0;
+            }
+            long delayMicros = isPaused ? availableMicros - nowMicros : RETRY_DELAY_MICROS;
+            if (isFirst) {
+                oldestWaiter = candidate;
+                waiterExpiryMicros = nowMicros + delayMicros + MAX_TIMEOUT_MICROS;
+            }
+            return delayMicros;
+        }
+
+        void start() {
+            inUse = true;
+            oldestWaiter = null;
+        }
+
+        void finish(long nextMicros) {
+            inUse = false;
+            availableMicros = nextMicros;
+        }
+    }
+
+    private static final class Reservation {
+        private static final Comparator<Reservation> AGE_ORDER = Comparator.<Reservation>comparingLong(
+                        reservation -> reservation.arrivalTimestamp)
+                .thenComparingLong(reservation -> reservation.ownerId);
+
+        private final long ownerId;
+        private final long arrivalTimestamp;
+        private final long grantMicros;
+        private final long expiryMicros;
+        private final Map<Integer, Predicate<Row>> selectorsByTable = new HashMap<>();
+        private final Set<Integer> wideTableIds = new TreeSet<>();
+        private boolean hasDeferred;
+
+        Reservation(CommitRequest request, CommitRequest.ReservationRequest terms, long nowMicros) {
+            ownerId = terms.ownerId();
+            arrivalTimestamp = request.arrivalTimestamp();
+            grantMicros = nowMicros;
+            expiryMicros = nowMicros + Math.min(terms.timeoutMicros(), MAX_TIMEOUT_MICROS);
+            for (ReadSpec spec : request.reads().listDependencies()) {
+                selectorsByTable.merge(spec.tableId(), RowSelector.compile(spec)::matches, Predicate::or);
+                if (!(spec.condition() instanceof KeyCondition.Equal)) {
+                    wideTableIds.add(spec.tableId());
+                }
+            }
+        }
+
+        boolean covers(CommitRequest request, List<Effect> effects) {
+            CommitRequest.StageCommit stage = request.stage();
+            if (stage != null) {
+                return !Collections.disjoint(stage.tableIds(), selectorsByTable.keySet());
+            }
+            return effects.stream().flatMap(effect -> effect.changes().stream()).anyMatch(this::covers);
+        }
+
+        private boolean covers(TableChanges changes) {
+            Predicate<Row> selector = selectorsByTable.get(changes.tableId());
+            return selector != null
+                    && changes.changes().stream()
+                            .anyMatch(change -> (change.oldRow() != null && selector.test(change.oldRow()))
+                                    || (change.newRow() != null && selector.test(change.newRow())));
+        }
+    }
+}

@@ -1,0 +1,312 @@
+package dev.tidemark.commit.sequencer;
+
+import dev.tidemark.commit.change.Effect;
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.commit.protocol.SequencerResponse.Done;
+import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.SystemTables;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders requests into log entries. It is deterministic, does no I/O, and belongs to one thread.
+ *
+ * <p>It assumes that every batch it has produced will commit. After one does not, it must be discarded.
+ */
+public final class Sequencer {
+    private static final long HEARTBEAT_INTERVAL_MICROS = 50_000;
+    private static final long CONTENTION_HALF_LIFE_MICROS = 10_000_000;
+
+    /** Deferred commits run before transactions that want the next reservation, and those run oldest first. */
+    private static final Comparator<Pending<CommitRequest>> RESUME_ORDER =
+            Comparator.comparingLong(pending -> pending.request().reservation() == null
+                    ? Long.MIN_VALUE
+                    : pending.request().arrivalTimestamp());
+
+    private final SequencerClock clock;
+    private final SequencerMetrics metrics;
+    private final Tail tail;
+    private final Ledger ledger;
+    private final Folder folder;
+    private final ContentionTracker contention = new ContentionTracker();
+    private final Reservations reservations = new Reservations();
+    private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
+    private List<Pending<CommitRequest>> deferredCommits = new ArrayList<>();
+    private boolean reservationEnded;
+    private long lastBatchMicros;
+    private long lastDecayMicros;
+
+    private record Pending<T>(T request, CompletableFuture<SequencerResponse> recipient) {}
+
+    /**
+     * Starts after the last applied entry, with an empty tail.
+     *
+     * @param usedTimestamp the last timestamp of a discarded sequencer of the same term, whose entries may still arrive
+     */
+    public Sequencer(
+            ClusterState state, long usedTimestamp, long maxTailBytes, SequencerClock clock, SequencerMetrics metrics) {
+        this.clock = clock;
+        this.metrics = metrics;
+        tail = new Tail(state.lastTimestamp(), maxTailBytes);
+        ledger = new Ledger(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
+        folder = new Folder(tail, contention);
+        lastDecayMicros = clock.getMonotonicMicros();
+        lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
+    }
+
+    /** Orders {@code request}. {@code recipient} is completed through a later {@link Batch}. */
+    public void submit(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {
+        switch (request) {
+            case CommitRequest commit -> {
+                orderCommit(new Pending<>(commit, recipient));
+                resumeDeferredCommits();
+            }
+            case SequencerRequest.AppendChunk chunk -> pendingChunks.add(new Pending<>(chunk, recipient));
+            case SequencerRequest.Barrier barrier -> ledger.reply(recipient, appendBarrier(barrier));
+            case SequencerRequest.Fence fence -> ledger.reply(recipient, appendFence(fence));
+            case SequencerRequest.OpenStage open -> ledger.reply(recipient, openStage(open));
+            case SequencerRequest.AllocateSequence allocation -> ledger.reply(recipient, allocateSequence(allocation));
+            case SequencerRequest.Propose(ControlRecord record) -> ledger.reply(recipient, appendProposal(record));
+        }
+    }
+
+    /** Ends the reservations that have timed out. Call it every millisecond while {@link #hasReservations}. */
+    public void tick() {
+        long nowMicros = clock.getMonotonicMicros();
+        reservationEnded |= !reservations.isEmpty() && reservations.expire(nowMicros);
+        resumeDeferredCommits();
+        if (nowMicros - lastDecayMicros >= CONTENTION_HALF_LIFE_MICROS) {
+            lastDecayMicros = nowMicros;
+            contention.decay();
+        }
+    }
+
+    /** Returns the next entry to append, if any. An entry takes at most one chunk, so that chunks never crowd out commits. */
+    public @Nullable Batch pollBatch() {
+        if (!ledger.hasFinishedBatch() && !pendingChunks.isEmpty()) {
+            Pending<SequencerRequest.AppendChunk> pending = pendingChunks.remove();
+            ledger.reply(pending.recipient(), appendChunk(pending.request()));
+        }
+        long nowMicros = clock.getMonotonicMicros();
+        Batch batch = ledger.pollBatch(nowMicros - lastBatchMicros >= HEARTBEAT_INTERVAL_MICROS);
+        lastBatchMicros = batch == null ? lastBatchMicros : nowMicros;
+        return batch;
+    }
+
+    public boolean hasReservations() {
+        return !reservations.isEmpty();
+    }
+
+    /** Returns whether a full entry is waiting, so that further requests should wait too. */
+    public boolean isBacklogged() {
+        return ledger.hasFinishedBatch();
+    }
+
+    public long getLastTimestamp() {
+        return ledger.getLastTimestamp();
+    }
+
+    /** Returns the most contended keys. Any thread may call this method. */
+    public SequencerProtocol.ContendedKeys getContendedKeys() {
+        return contention.getMostContended();
+    }
+
+    /** Discards this sequencer, and returns the recipients whose requests are in no batch that it has handed out. */
+    public List<CompletableFuture<SequencerResponse>> abandon() {
+        List<CompletableFuture<SequencerResponse>> recipients = new ArrayList<>();
+        for (Batch batch = ledger.pollBatch(false); batch != null; batch = ledger.pollBatch(false)) {
+            batch.replies().forEach(reply -> recipients.add(reply.recipient()));
+        }
+        pendingChunks.forEach(pending -> recipients.add(pending.recipient()));
+        deferredCommits.forEach(pending -> recipients.add(pending.recipient()));
+        return recipients;
+    }
+
+    private void orderCommit(Pending<CommitRequest> pending) {
+        CommitRequest request = pending.request();
+        SequencerResponse response = checkPreconditions(request);
+        if (response == null) {
+            Folder.Result result = folder.fold(request, ledger.getState(), ledger.getLastTimestamp() + 1);
+            response = result == null ? handleMismatch(request) : commitUnlessDeferred(request, result);
+        }
+        if (response == null) {
+            metrics.deferrals().increment();
+            deferredCommits.add(pending);
+            return;
+        }
+        if (!(response instanceof Mismatch mismatch && mismatch.reserved())) {
+            releaseReservation(request);
+        }
+        ledger.reply(pending.recipient(), response);
+    }
+
+    /** Returns the response to a request that cannot commit, whatever it read. */
+    private @Nullable SequencerResponse checkPreconditions(CommitRequest request) {
+        ClusterState state = ledger.getState();
+        if (request.catalogVersion() != state.catalog().version()) {
+            return new SequencerResponse.CatalogMismatch();
+        }
+        for (CommitRequest.Boundary boundary : request.boundaries()) {
+            if (mayHaveOutcome(boundary.id(), request.readTimestamp())) {
+                return createMismatch(false, 0);
+            }
+            if (boundary.id() instanceof TransactionId.Session session
+                    && state.fencedSessionIds().contains(session.sessionId())) {
+                return refuse(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "session " + session.sessionId()
+                                + " can no longer write, because another session has looked up its outcomes");
+            }
+            if (boundary.id() instanceof TransactionId.Request && request.arrivalTimestamp() < state.outcomesSince()) {
+                return refuse(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "the transaction has a request id and ran for longer than outcomes are retained");
+            }
+        }
+        CommitRequest.StageCommit stage = request.stage();
+        if (stage == null) {
+            return null;
+        }
+        ClusterState.OpenStage openStage = state.stages().get(stage.stageId());
+        return openStage != null && openStage.isComplete(stage.chunkCount()) ? null : refuseDroppedStage();
+    }
+
+    /** Returns null if the request must wait for a reservation to end. */
+    private @Nullable SequencerResponse commitUnlessDeferred(CommitRequest request, Folder.Result result) {
+        if (!reservations.isEmpty() && reservations.defers(request, result.effects())) {
+            return null;
+        }
+        List<Long> timestamps = ledger.appendTransactions(request, result);
+        metrics.transactions().increment(timestamps.size());
+        SequencerResponse.Folded folded = null;
+        if (result.foldedUpdateCount() > 0) {
+            metrics.folds().increment();
+            folded = new SequencerResponse.Folded(
+                    result.effects().stream().map(Effect::output).toList(), result.error(), result.foldedUpdateCount());
+        }
+        return new SequencerResponse.Committed(
+                timestamps, folded, result.error() == null ? ledger.getLastTimestamp() : ledger.takeTimestamp());
+    }
+
+    /** Returns null if the request must wait for its turn to reserve. */
+    private @Nullable SequencerResponse handleMismatch(CommitRequest request) {
+        CommitRequest.ReservationRequest terms = request.reservation();
+        if (terms == null) {
+            return createMismatch(false, 0);
+        }
+        // The commits that the previous reservation deferred go first, or consecutive reservations could starve them.
+        if (releaseReservation(request)
+                || reservations.defers(
+                        request, Folder.Result.ofUnchanged(request).effects())) {
+            return null;
+        }
+        long delayMicros = reservations.tryGrant(request, terms, clock.getMonotonicMicros());
+        metrics.reservations().increment(delayMicros == 0 ? 1 : 0);
+        return createMismatch(delayMicros == 0, delayMicros);
+    }
+
+    private boolean releaseReservation(CommitRequest request) {
+        boolean released = request.reservation() != null && reservations.release(request, clock.getMonotonicMicros());
+        reservationEnded |= released;
+        return released;
+    }
+
+    private void resumeDeferredCommits() {
+        while (reservationEnded) {
+            reservationEnded = false;
+            List<Pending<CommitRequest>> commits = deferredCommits;
+            deferredCommits = new ArrayList<>();
+            commits.sort(RESUME_ORDER);
+            commits.forEach(this::orderCommit);
+        }
+    }
+
+    private SequencerResponse appendChunk(SequencerRequest.AppendChunk request) {
+        ClusterState.OpenStage stage = ledger.getState().stages().get(request.stageId());
+        if (stage == null) {
+            return refuseDroppedStage();
+        }
+        if (!stage.hasChunk(request.sequence())) {
+            metrics.chunks().increment();
+            ledger.appendChunks(request.stageId(), request.chunks());
+            ledger.appendControl(new ControlRecord.ChunkAppended(request.stageId(), request.sequence()));
+        }
+        return new Done(ledger.takeTimestamp(), 0);
+    }
+
+    private SequencerResponse appendBarrier(SequencerRequest.Barrier barrier) {
+        long timestamp = ledger.takeTimestamp();
+        barrier.ids().forEach(id -> ledger.markOutcomeKey(id, timestamp));
+        return new Done(timestamp, 0);
+    }
+
+    private SequencerResponse appendFence(SequencerRequest.Fence fence) {
+        if (mayHaveOutcome(fence.id(), fence.readTimestamp())) {
+            return createMismatch(false, 0);
+        }
+        long timestamp = ledger.takeTimestamp();
+        ledger.appendChanges(
+                timestamp, Outcome.createFence(fence.id(), timestamp).toChanges());
+        return new Done(timestamp, 0);
+    }
+
+    private SequencerResponse openStage(SequencerRequest.OpenStage request) {
+        long stageId = ledger.takeTimestamp();
+        ledger.appendControl(new ControlRecord.StageOpened(stageId, request.gatewayInstance()));
+        return new Done(stageId, 0);
+    }
+
+    private SequencerResponse allocateSequence(SequencerRequest.AllocateSequence request) {
+        long allocatedCount = ledger.getState().sequences().getOrDefault(request.sequenceId(), 0L);
+        ledger.appendControl(
+                new ControlRecord.SequenceAdvanced(request.sequenceId(), allocatedCount + request.count()));
+        return new Done(ledger.takeTimestamp(), allocatedCount + 1);
+    }
+
+    private SequencerResponse appendProposal(ControlRecord record) {
+        if (record instanceof ControlRecord.TopologyChanged(Topology topology)
+                && topology.version() != ledger.getState().topology().version() + 1) {
+            return refuse(
+                    SqlState.SERIALIZATION_FAILURE, "topology version " + topology.version() + " is not the next one");
+        }
+        if (!(record instanceof ControlRecord.StageDropped(long stageId))
+                || ledger.getState().stages().containsKey(stageId)) {
+            ledger.appendControl(record);
+        }
+        return new Done(ledger.takeTimestamp(), 0);
+    }
+
+    private boolean mayHaveOutcome(TransactionId id, long readTimestamp) {
+        return tail.mayHaveChanged(SystemTables.OUTCOMES.id(), id.encodeKey(), readTimestamp);
+    }
+
+    private SequencerResponse createMismatch(boolean reserved, long retryDelayMicros) {
+        metrics.mismatches().increment();
+        return new Mismatch(ledger.takeTimestamp(), reserved, retryDelayMicros);
+    }
+
+    private static SequencerResponse refuseDroppedStage() {
+        return refuse(
+                SqlState.SERIALIZATION_FAILURE,
+                "the staged changes were dropped, because their gateway was unreachable");
+    }
+
+    private static SequencerResponse refuse(SqlState state, String message) {
+        return new SequencerResponse.Refused(SqlError.of(state, message));
+    }
+}

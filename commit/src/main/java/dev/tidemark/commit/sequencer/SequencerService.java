@@ -1,0 +1,258 @@
+package dev.tidemark.commit.sequencer;
+
+import com.google.common.base.Verify;
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.FailStop;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.log.AppendResult;
+import dev.tidemark.log.LogStateMachine;
+import dev.tidemark.log.ReplicatedLog;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of a log replica, and on the leader the thread that runs the {@link Sequencer} and appends its batches.
+ * Any thread may call any method.
+ */
+public final class SequencerService implements LogStateMachine, AutoCloseable {
+    private static final long MAX_TAIL_BYTES =
+            Math.min(128L << 20, Runtime.getRuntime().maxMemory() / 8);
+
+    /** Requests that arrive while this many entries are being replicated share the next one. */
+    private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+
+    private static final int MAX_UNANSWERED_REQUEST_COUNT = 65_536;
+    private static final int MAX_REQUESTS_PER_POLL = 256;
+    private static final long IDLE_PARK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long RESERVATION_PARK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long NOT_LEADING = -1;
+
+    private final Transport transport;
+    private final SequencerMetrics metrics;
+    private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger unansweredCount = new AtomicInteger();
+    private final Thread thread = Thread.ofPlatform().name("sequencer").daemon().unstarted(this::run);
+    private volatile ClusterState state = ClusterState.INITIAL;
+    private volatile long leadingTerm = NOT_LEADING;
+    private volatile @Nullable ReplicatedLog log;
+    private volatile @Nullable Epoch epoch;
+    private volatile boolean closed;
+
+    private record Submission(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {}
+
+    /** One sequencer, from its start until leadership ends or one of its entries fails. */
+    private record Epoch(long term, Sequencer sequencer, AtomicInteger entriesInFlight, AtomicBoolean failed) {}
+
+    public SequencerService(Transport transport, MeterRegistry registry) {
+        this.transport = transport;
+        metrics = SequencerMetrics.register(registry);
+        registry.gauge("tidemark.sequencer.queue", unansweredCount);
+    }
+
+    /** Starts to serve requests whenever {@code replicatedLog}, whose state machine this is, leads. */
+    public void start(ReplicatedLog replicatedLog) {
+        log = replicatedLog;
+        transport.register(SequencerProtocol.SUBMIT, this::submit);
+        transport.register(SequencerProtocol.GET_STATE, request -> readState(replicatedLog, request));
+        transport.register(SequencerProtocol.GET_CONTENDED_KEYS, _ -> {
+            Epoch current = epoch;
+            return current == null
+                    ? CompletableFuture.failedFuture(createNotLeaderError())
+                    : CompletableFuture.completedFuture(current.sequencer().getContendedKeys());
+        });
+        thread.start();
+    }
+
+    /** Returns the state after the last entry that this replica has applied. */
+    public ClusterState getState() {
+        return state;
+    }
+
+    public boolean isLeading() {
+        return leadingTerm != NOT_LEADING;
+    }
+
+    /** Appends {@code record}. The future fails unless it is known to be committed. */
+    public CompletableFuture<Empty> propose(ControlRecord record) {
+        return submit(new SequencerRequest.Propose(record)).thenApply(response -> switch (response) {
+            case SequencerResponse.Done _ -> Empty.INSTANCE;
+            case SequencerResponse.Refused(SqlError error) -> throw error.toException();
+            default ->
+                throw new SqlException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN, "the log leader changed during a proposal");
+        });
+    }
+
+    @Override
+    public void apply(long lastTimestamp, Bytes control) {
+        ClusterState next = state.withLastTimestamp(lastTimestamp);
+        for (ControlRecord record : LogFormat.decodeControl(control)) {
+            next = next.apply(record);
+        }
+        state = next;
+    }
+
+    @Override
+    public Bytes saveSnapshot() {
+        return state.encode();
+    }
+
+    @Override
+    public void restoreSnapshot(Bytes snapshot) {
+        state = ClusterState.decode(snapshot);
+    }
+
+    @Override
+    public void startLeading(long term, long lastTimestamp) {
+        Verify.verify(
+                lastTimestamp == state.lastTimestamp(),
+                "leading from timestamp %s with state at %s",
+                lastTimestamp,
+                state.lastTimestamp());
+        leadingTerm = term;
+        LockSupport.unpark(thread);
+    }
+
+    @Override
+    public void stopLeading() {
+        leadingTerm = NOT_LEADING;
+        LockSupport.unpark(thread);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        stopLeading();
+    }
+
+    private CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
+        if (!isLeading()) {
+            return CompletableFuture.failedFuture(createNotLeaderError());
+        }
+        if (request instanceof CommitRequest && unansweredCount.get() >= MAX_UNANSWERED_REQUEST_COUNT) {
+            return CompletableFuture.completedFuture(new SequencerResponse.Refused(SqlError.of(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    MAX_UNANSWERED_REQUEST_COUNT + " commits are already waiting for the log")));
+        }
+        CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
+        unansweredCount.incrementAndGet();
+        recipient.whenComplete((_, _) -> unansweredCount.decrementAndGet());
+        submissions.add(new Submission(request, recipient));
+        LockSupport.unpark(thread);
+        return recipient;
+    }
+
+    private CompletableFuture<SequencerProtocol.StateResponse> readState(
+            ReplicatedLog replicatedLog, SequencerProtocol.StateRequest request) {
+        return replicatedLog.readLastTimestamp().handle((timestamp, failure) -> {
+            ClusterState current = state;
+            if (failure != null || current.lastTimestamp() < timestamp) {
+                throw createNotLeaderError();
+            }
+            return new SequencerProtocol.StateResponse(
+                    current.lastTimestamp(),
+                    current.catalog().version() == request.catalogVersion() ? null : current.catalog(),
+                    current.topology().version() == request.topologyVersion() ? null : current.topology(),
+                    current.outcomesSince());
+        });
+    }
+
+    private void run() {
+        try {
+            long usedTimestamp = 0;
+            while (!closed) {
+                long term = leadingTerm;
+                if (term == NOT_LEADING) {
+                    refuseSubmissions();
+                } else {
+                    usedTimestamp = runEpoch(term, usedTimestamp);
+                }
+                LockSupport.parkNanos(IDLE_PARK_NANOS);
+            }
+            refuseSubmissions();
+        } catch (RuntimeException | Error e) {
+            FailStop.halt("the sequencer failed", e);
+        }
+    }
+
+    /** Runs one sequencer and returns the last timestamp that it took. */
+    private long runEpoch(long term, long usedTimestamp) {
+        Sequencer sequencer = new Sequencer(state, usedTimestamp, MAX_TAIL_BYTES, SequencerClock.SYSTEM, metrics);
+        Epoch current = new Epoch(term, sequencer, new AtomicInteger(), new AtomicBoolean());
+        epoch = current;
+        while (leadingTerm == term && !current.failed().get()) {
+            boolean hasOrdered = orderSubmissions(sequencer);
+            sequencer.tick();
+            if (!appendBatch(current) && !hasOrdered) {
+                LockSupport.parkNanos(sequencer.hasReservations() ? RESERVATION_PARK_NANOS : IDLE_PARK_NANOS);
+            }
+        }
+        epoch = null;
+        sequencer.abandon().forEach(recipient -> recipient.completeExceptionally(createNotLeaderError()));
+        return sequencer.getLastTimestamp();
+    }
+
+    private boolean orderSubmissions(Sequencer sequencer) {
+        int count = 0;
+        while (count < MAX_REQUESTS_PER_POLL && !sequencer.isBacklogged()) {
+            Submission submission = submissions.poll();
+            if (submission == null) {
+                break;
+            }
+            sequencer.submit(submission.request(), submission.recipient());
+            count++;
+        }
+        return count > 0;
+    }
+
+    private boolean appendBatch(Epoch current) {
+        Batch batch = current.entriesInFlight().get() < MAX_ENTRIES_IN_FLIGHT
+                ? current.sequencer().pollBatch()
+                : null;
+        if (batch == null) {
+            return false;
+        }
+        current.entriesInFlight().incrementAndGet();
+        Objects.requireNonNull(log)
+                .compareAndAppend(current.term(), batch.entry())
+                .whenComplete((result, failure) -> {
+                    AppendResult outcome = failure == null ? result : new AppendResult.Indeterminate();
+                    if (!(outcome instanceof AppendResult.Committed)) {
+                        current.failed().set(true);
+                    }
+                    current.entriesInFlight().decrementAndGet();
+                    LockSupport.unpark(thread);
+                    batch.complete(outcome);
+                });
+        return true;
+    }
+
+    private void refuseSubmissions() {
+        for (Submission submission = submissions.poll(); submission != null; submission = submissions.poll()) {
+            submission.recipient().completeExceptionally(createNotLeaderError());
+        }
+    }
+
+    private static SqlException createNotLeaderError() {
+        return new SqlException(SqlState.CANNOT_CONNECT_NOW, "this node is not the log leader");
+    }
+}

@@ -1,0 +1,197 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.control.GatewayStatus;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.log.LeaderClient;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Transport;
+import dev.tidemark.transport.TransportException;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Coordinator} of a gateway node. Its constructor does not wait for the cluster. */
+public final class ClusterCoordinator implements Coordinator, AutoCloseable {
+    private static final long CALL_TIMEOUT_MILLIS = 5_000;
+
+    private final LeaderClient leader;
+    private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+    private final Services services;
+
+    public ClusterCoordinator(int nodeId, Transport transport, LeaderClient leader, MeterRegistry registry) {
+        this.leader = leader;
+        SequencerClient sequencer = new SequencerClient(leader);
+        services = new Services(
+                new SecureRandom().nextLong(),
+                transport,
+                new ViewTracker(leader),
+                sequencer,
+                new ReplicaChooser(nodeId),
+                new SequenceCache(sequencer),
+                ConcurrentHashMap.newKeySet(),
+                background);
+        registry.gauge("tidemark.coordinator.history.holds", services.holds(), Set::size);
+    }
+
+    /** Returns what this gateway reports in its heartbeats. */
+    public GatewayStatus getStatus() {
+        long knownTimestamp = services.views().getView().timestamp();
+        return new GatewayStatus(
+                services.instanceId(),
+                services.holds().stream().mapToLong(HistoryHold::getTimestamp).reduce(knownTimestamp, Math::min));
+    }
+
+    @Override
+    public boolean isReady() {
+        return getTopology().getPartitionCount() > 0;
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return services.views().getView().catalog();
+    }
+
+    @Override
+    public Topology getTopology() {
+        return services.views().getView().topology();
+    }
+
+    @Override
+    public Catalog refreshCatalog(Cancellation cancellation) {
+        return services.views().refresh(cancellation).catalog();
+    }
+
+    @Override
+    public long readLatestTimestamp(Cancellation cancellation) {
+        return services.views().refresh(cancellation).timestamp();
+    }
+
+    @Override
+    public Transaction begin(TransactionOptions options) {
+        return new ClusterTransaction(services, options);
+    }
+
+    @Override
+    public @Nullable CommitReport changeCatalog(
+            Catalog newCatalog, @Nullable Statement write, TransactionId id, Cancellation cancellation) {
+        ClusterView view = services.views().refresh(cancellation);
+        if (view.catalog().version() + 1 != newCatalog.version()) {
+            return null;
+        }
+        TransactionState state = new TransactionState(services, new TransactionOptions(null, null, false, (name, _) -> {
+            throw SqlException.createUnsupported("reading " + name + " in DDL");
+        }));
+        state.setCancellation(cancellation);
+        RoundResult result;
+        try (Workspace workspace = new Workspace(services, state, view, false)) {
+            if (write != null) {
+                workspace.add(write);
+            }
+            result = new CommitRound(
+                            services,
+                            state,
+                            workspace,
+                            List.of(new CommitRequest.Boundary(write == null ? 0 : 1, id, true)),
+                            newCatalog)
+                    .run();
+        } catch (Workspace.PlanChangedException e) {
+            return null;
+        }
+        if (result.error() == null) {
+            services.views().tryRefresh();
+        }
+        return new CommitReport(
+                result.results(),
+                result.committedStatementCount(),
+                result.timestamps(),
+                result.error(),
+                result.errorTimestamp(),
+                state.getProgress().statistics());
+    }
+
+    @Override
+    public Outcome lookUpOutcome(String requestId, Cancellation cancellation) {
+        TransactionId id = new TransactionId.Request(requestId);
+        RetryPolicy retries = new RetryPolicy(cancellation);
+        while (true) {
+            long timestamp = readLatestTimestamp(cancellation);
+            Outcome outcome = OutcomeReader.collect(
+                            OutcomeReader.open(openSource(cancellation), List.of(id), timestamp))
+                    .get(id);
+            if (outcome != null) {
+                return outcome;
+            }
+            if (services.sequencer().sendOnce(new SequencerRequest.Fence(id, timestamp), cancellation)
+                    instanceof SequencerResponse.Done done) {
+                return Outcome.createFence(id, done.timestamp());
+            }
+            retries.waitBeforeRetry("cannot record the outcome of request id \"" + requestId + "\"");
+        }
+    }
+
+    @Override
+    public List<Outcome> listSessionOutcomes(String sessionId, boolean fence, Cancellation cancellation) {
+        if (fence) {
+            services.sequencer()
+                    .send(new SequencerRequest.Propose(new ControlRecord.SessionFenced(sessionId)), cancellation);
+        }
+        UpdateCursor rows =
+                OutcomeReader.openSession(openSource(cancellation), sessionId, readLatestTimestamp(cancellation));
+        return OutcomeReader.collect(rows).values().stream()
+                .sorted(Comparator.comparingLong(
+                        outcome -> outcome.id().getKeyColumns().getLong(1)))
+                .toList();
+    }
+
+    @Override
+    public long getOutcomesSince() {
+        return services.views().getView().outcomesSince();
+    }
+
+    @Override
+    public ClusterSource openSource(Cancellation cancellation) {
+        return services.openSource(() -> cancellation, this::getCatalog, null);
+    }
+
+    @Override
+    public HistoryHold holdHistory(long timestamp) {
+        return new HistoryHold(services.holds(), timestamp);
+    }
+
+    @Override
+    public List<SequencerProtocol.ContendedKey> listContendedKeys(Cancellation cancellation) {
+        RetryPolicy retries = new RetryPolicy(cancellation);
+        while (true) {
+            try {
+                return cancellation
+                        .await(leader.call(SequencerProtocol.GET_CONTENDED_KEYS, Empty.INSTANCE, CALL_TIMEOUT_MILLIS))
+                        .keys();
+            } catch (TransportException e) {
+                retries.waitBeforeRetry(e);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        services.views().close();
+        background.shutdown();
+    }
+}

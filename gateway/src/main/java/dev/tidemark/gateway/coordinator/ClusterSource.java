@@ -1,0 +1,196 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.Updates;
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads stored tables from the workers, and counts that work. One thread at a time reads; any thread may read the counts. */
+public final class ClusterSource implements DataSource {
+    private static final long READ_TIMEOUT_MILLIS = 10_000;
+    private static final long VALIDATION_TIMEOUT_MILLIS = 600_000;
+
+    /** A look-up of more keys than this is treated like a scan. */
+    private static final int MAX_INTERACTIVE_KEY_COUNT = 1024;
+
+    private static final Endpoint<WorkerProtocol.ReadRequest, WorkerProtocol.ReadResponse> BULK_READ =
+            WorkerProtocol.READ.withLane(Lane.BULK);
+
+    private final Transport transport;
+    private final WorkerCall.Context context;
+    private final Supplier<Catalog> catalog;
+    private final AtomicLong scannedRowCount = new AtomicLong();
+    private final AtomicLong changeCount = new AtomicLong();
+
+    ClusterSource(Transport transport, WorkerCall.Context context, Supplier<Catalog> catalog) {
+        this.transport = transport;
+        this.context = context;
+        this.catalog = catalog;
+    }
+
+    /** Changes with the timestamps of their transactions, in no order. */
+    public interface HistoryCursor extends UpdateCursor {
+        /** Returns the timestamp of each update in the batch that {@link #next} returned last. */
+        List<Long> getTimestamps();
+    }
+
+    @Override
+    public UpdateCursor read(ReadSpec spec, long timestamp) {
+        return openCursor(spec, null, timestamp, false);
+    }
+
+    @Override
+    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        return afterTimestamp == timestamp
+                ? UpdateCursor.of(List.of())
+                : openCursor(spec, afterTimestamp, timestamp, false);
+    }
+
+    /** Returns the changes in {@code (afterTimestamp, timestamp]}, per transaction. */
+    public HistoryCursor readHistory(ReadSpec spec, long afterTimestamp, long timestamp) {
+        return openCursor(spec, afterTimestamp, timestamp, true);
+    }
+
+    /** Returns how many rows workers examined for {@link #read}. */
+    public long getScannedRowCount() {
+        return scannedRowCount.get();
+    }
+
+    /** Returns how many updates {@link #readChanges} delivered. */
+    public long getChangeCount() {
+        return changeCount.get();
+    }
+
+    /** Returns a staged row whose key would not be unique, or null. {@code requests} creates the request of a partition. */
+    @Nullable
+    Update validateStage(Set<Integer> partitions, IntFunction<WorkerProtocol.ValidateStage> requests) {
+        WorkerCall call = new WorkerCall(
+                context,
+                partitions,
+                true,
+                (worker, cursors, _) -> transport.call(
+                        worker,
+                        WorkerProtocol.VALIDATE_STAGE,
+                        requests.apply(cursors.getFirst().partition()),
+                        VALIDATION_TIMEOUT_MILLIS));
+        for (WorkerProtocol.Rows rows = call.next(); rows != null; rows = call.next()) {
+            if (!rows.updates().isEmpty()) {
+                return rows.updates().getFirst();
+            }
+        }
+        return null;
+    }
+
+    private HistoryCursor openCursor(
+            ReadSpec spec, @Nullable Long afterTimestamp, long timestamp, boolean withTimestamps) {
+        TableDefinition table = catalog.get().getTable(spec.tableId());
+        int partitionCount = context.topology().get().getPartitionCount();
+        Set<Bytes> primaryKeys = spec.reduction() == null ? Updates.findPrimaryKeys(spec, table) : null;
+        Map<Integer, List<Bytes>> keysByPartition =
+                primaryKeys == null ? null : groupByPartition(primaryKeys, partitionCount);
+        Collection<Integer> partitions = keysByPartition != null
+                ? keysByPartition.keySet()
+                : IntStream.range(0, partitionCount).boxed().toList();
+        WorkerCall call =
+                new WorkerCall(context, partitions, isBulk(spec, afterTimestamp), (worker, cursors, isBulk) -> {
+                    ReadSpec workerSpec = keysByPartition == null || cursors.size() == keysByPartition.size()
+                            ? spec
+                            : spec.withCondition(
+                                    new KeyCondition.Equal(table.primaryKey(), collectKeys(keysByPartition, cursors)));
+                    WorkerProtocol.ReadRequest request = new WorkerProtocol.ReadRequest(
+                            workerSpec,
+                            cursors,
+                            afterTimestamp,
+                            timestamp,
+                            withTimestamps,
+                            table.columns().size());
+                    return transport.call(
+                            worker, isBulk ? BULK_READ : WorkerProtocol.READ, request, READ_TIMEOUT_MILLIS);
+                });
+        return new Cursor(call, afterTimestamp != null);
+    }
+
+    /** Returns whether the read is known to be large. Any other becomes a bulk read when its first page is not its last. */
+    private static boolean isBulk(ReadSpec spec, @Nullable Long afterTimestamp) {
+        return switch (spec.condition()) {
+            case KeyCondition.Equal equal -> equal.keys().size() > MAX_INTERACTIVE_KEY_COUNT;
+            case KeyCondition.Range _ -> false;
+            case KeyCondition.All _ ->
+                afterTimestamp == null
+                        && !(spec.reduction() instanceof ReadSpec.Accumulate accumulate && accumulate.stored() != null);
+        };
+    }
+
+    private static Map<Integer, List<Bytes>> groupByPartition(Set<Bytes> keys, int partitionCount) {
+        Map<Integer, List<Bytes>> keysByPartition = new HashMap<>();
+        keys.forEach(key -> keysByPartition
+                .computeIfAbsent(Topology.getPartition(key, partitionCount), _ -> new ArrayList<>())
+                .add(key));
+        return keysByPartition;
+    }
+
+    private static Set<Bytes> collectKeys(Map<Integer, List<Bytes>> keysByPartition, List<PartitionCursor> cursors) {
+        Set<Bytes> keys = new HashSet<>();
+        cursors.forEach(cursor -> keys.addAll(keysByPartition.getOrDefault(cursor.partition(), List.of())));
+        return keys;
+    }
+
+    private final class Cursor implements HistoryCursor {
+        private final boolean readsChanges;
+        private @Nullable WorkerCall call;
+        private List<Long> timestamps = List.of();
+
+        Cursor(WorkerCall call, boolean readsChanges) {
+            this.call = call;
+            this.readsChanges = readsChanges;
+        }
+
+        @Override
+        public @Nullable List<Update> next() {
+            WorkerProtocol.Rows rows = call == null ? null : call.next();
+            if (rows == null) {
+                return null;
+            }
+            if (readsChanges) {
+                changeCount.addAndGet(rows.updates().size());
+            } else {
+                scannedRowCount.addAndGet(rows.scannedRowCount());
+            }
+            timestamps = rows.timestamps();
+            return rows.updates();
+        }
+
+        @Override
+        public List<Long> getTimestamps() {
+            return timestamps;
+        }
+
+        @Override
+        public void close() {
+            call = null;
+        }
+    }
+}

@@ -1,0 +1,11 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.sql.catalog.Catalog;
+
+/** A committed timestamp, and the catalog and topology at it. */
+record ClusterView(long timestamp, Catalog catalog, Topology topology, long outcomesSince) {
+    ClusterView withTimestamp(long newTimestamp) {
+        return new ClusterView(newTimestamp, catalog, topology, outcomesSince);
+    }
+}

@@ -1,0 +1,165 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.TooLargeException;
+import dev.tidemark.commit.protocol.CommitRequest.Boundary;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits a list of steps in as few rounds as possible. A <em>unit</em> is the steps up to a commit point. A round holds
+ * either several units that together fit one commit request, or one unit of any size. One thread runs it, once.
+ */
+final class CommitSequence {
+    private static final int MAX_RESTART_COUNT = 16;
+
+    private final Services services;
+    private final TransactionState state;
+    private final List<Step> steps;
+    private final List<StatementResult> results = new ArrayList<>();
+    private final List<Long> timestamps = new ArrayList<>();
+    private int committedCount;
+    private int restartCount;
+
+    /** The last of {@code steps} must end a transaction and be a commit point. */
+    CommitSequence(Services services, TransactionState state, List<Step> steps) {
+        this.services = services;
+        this.state = state;
+        this.steps = steps;
+    }
+
+    /** Commits the steps. {@code started} already holds the leading ones, or a snapshot that the client has read at. */
+    CommitReport run(@Nullable Workspace started) {
+        RoundResult result = runRound(started);
+        while (true) {
+            results.addAll(result.results());
+            timestamps.addAll(result.timestamps());
+            committedCount += result.committedStatementCount();
+            if (result.error() != null || committedCount == steps.size()) {
+                return new CommitReport(
+                        results,
+                        committedCount,
+                        timestamps,
+                        result.error(),
+                        result.errorTimestamp(),
+                        state.getProgress().statistics());
+            }
+            state.clearQueryReads();
+            result = runRound(null);
+        }
+    }
+
+    private RoundResult runRound(@Nullable Workspace started) {
+        int unitEnd = findUnitEnd();
+        int endIndex = started != null ? unitEnd : findRoundEnd(unitEnd);
+        ClusterView view = services.views().getView();
+        while (true) {
+            boolean isSingleUnit = endIndex == unitEnd;
+            Workspace workspace = started != null ? started : new Workspace(services, state, view, !isSingleUnit);
+            LiveTransaction live = workspace.getLive();
+            try (workspace) {
+                steps.subList(committedCount + live.getStatements().size(), endIndex)
+                        .forEach(step -> workspace.add(step.statement()));
+                return new CommitRound(services, state, workspace, listBoundaries(endIndex), null).run();
+            } catch (TooLargeException e) {
+                endIndex = findShorterRoundEnd(unitEnd, endIndex, live.getSucceededCount());
+            } catch (Workspace.PlanChangedException e) {
+                if (!mayRestart(started, endIndex)) {
+                    return fail(e.toError(), List.of());
+                }
+                view = services.views().getView();
+            } catch (SqlException e) {
+                if (e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN && committedCount == 0) {
+                    throw e;
+                }
+                if (e.getState() == SqlState.SNAPSHOT_TOO_OLD && mayRestart(started, endIndex)) {
+                    view = services.views().getView();
+                } else if (isSingleUnit || !isSpecificToStatement(e)) {
+                    return fail(
+                            e.getError(),
+                            isSingleUnit
+                                            && live.getSucceededCount()
+                                                    < live.getStatements().size()
+                                    ? listRolledBackResults(live)
+                                    : List.of());
+                } else {
+                    endIndex = findShorterRoundEnd(unitEnd, endIndex, live.getSucceededCount());
+                }
+            }
+        }
+    }
+
+    /** Returns whether the units before the one that caused {@code error} could still commit. */
+    private boolean isSpecificToStatement(SqlException error) {
+        SqlState sqlState = error.getState();
+        return !state.getCancellation().isCancelled()
+                && !sqlState.isRetryable()
+                && sqlState != SqlState.STATEMENT_COMPLETION_UNKNOWN;
+    }
+
+    /** Returns whether the round can be evaluated again: the client has seen none of it, and no input has been consumed. */
+    private boolean mayRestart(@Nullable Workspace started, int endIndex) {
+        return started == null && !hasInput(committedCount, endIndex) && ++restartCount <= MAX_RESTART_COUNT;
+    }
+
+    private int findUnitEnd() {
+        int index = committedCount;
+        while (!steps.get(index).commitPoint()) {
+            index++;
+        }
+        return index + 1;
+    }
+
+    /** Returns the end of the longest round. Streamed input can be read only once, so its unit needs a round of its own. */
+    private int findRoundEnd(int unitEnd) {
+        int endIndex = unitEnd;
+        for (int index = committedCount;
+                index < steps.size() && steps.get(index).statement().input() == null;
+                index++) {
+            endIndex = steps.get(index).commitPoint() ? index + 1 : endIndex;
+        }
+        return endIndex;
+    }
+
+    /** Returns the end of the units that were evaluated, or of half the round if that is unknown; at least one unit. */
+    private int findShorterRoundEnd(int unitEnd, int endIndex, int succeededCount) {
+        int statementCount = endIndex - committedCount;
+        int shorterEnd = committedCount
+                + (succeededCount > 0 && succeededCount < statementCount ? succeededCount : statementCount / 2);
+        while (shorterEnd > unitEnd && !steps.get(shorterEnd - 1).commitPoint()) {
+            shorterEnd--;
+        }
+        return Math.max(unitEnd, shorterEnd);
+    }
+
+    private boolean hasInput(int startIndex, int endIndex) {
+        return steps.subList(startIndex, endIndex).stream()
+                .anyMatch(step -> step.statement().input() != null);
+    }
+
+    private List<Boundary> listBoundaries(int endIndex) {
+        List<Boundary> boundaries = new ArrayList<>();
+        for (int index = committedCount; index < endIndex; index++) {
+            Step step = steps.get(index);
+            if (step.transactionId() != null) {
+                boundaries.add(new Boundary(index + 1 - committedCount, step.transactionId(), step.commitPoint()));
+            }
+        }
+        return boundaries;
+    }
+
+    private static List<StatementResult> listRolledBackResults(LiveTransaction live) {
+        return live.getStatements().subList(0, live.getSucceededCount()).stream()
+                .map(statement -> new StatementResult(statement.getRowCount(), UpdateCursor.of(List.of())))
+                .toList();
+    }
+
+    private static RoundResult fail(SqlError error, List<StatementResult> results) {
+        return new RoundResult(results, 0, List.of(), error, 0);
+    }
+}

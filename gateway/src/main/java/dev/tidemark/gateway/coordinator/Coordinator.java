@@ -1,0 +1,60 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The gateway's access to the cluster. Any thread may call any method; those that take a {@link Cancellation} block. */
+public interface Coordinator {
+    /** Returns whether the cluster has been reached and has a topology. */
+    boolean isReady();
+
+    /** Returns a recent catalog, which can lack changes made through other gateways. */
+    Catalog getCatalog();
+
+    Topology getTopology();
+
+    /** Returns a catalog that includes every change committed before the call. */
+    Catalog refreshCatalog(Cancellation cancellation);
+
+    /** Returns a timestamp that includes every transaction committed before the call. */
+    long readLatestTimestamp(Cancellation cancellation);
+
+    Transaction begin(TransactionOptions options);
+
+    /**
+     * Replaces the catalog, atomically with {@code write}, which is planned against the catalog before the change.
+     *
+     * @return null, with nothing written, if the version of {@code newCatalog} is no longer the next one
+     */
+    @Nullable
+    CommitReport changeCatalog(
+            Catalog newCatalog, @Nullable Statement write, TransactionId id, Cancellation cancellation);
+
+    /** Returns the outcome of {@code requestId}. If it has none, this call records that it will never commit. */
+    Outcome lookUpOutcome(String requestId, Cancellation cancellation);
+
+    /**
+     * Returns the retained outcomes of the session's transactions that had no request id, oldest first.
+     *
+     * @param fence whether to first stop the session from ever committing again, which makes the answer final
+     */
+    List<Outcome> listSessionOutcomes(String sessionId, boolean fence, Cancellation cancellation);
+
+    /** Returns the timestamp from which all outcomes are retained. */
+    long getOutcomesSince();
+
+    /** Returns the stored tables. The caller must hold the history that it reads. */
+    ClusterSource openSource(Cancellation cancellation);
+
+    /** Keeps {@code timestamp} readable until the hold is moved or closed. */
+    HistoryHold holdHistory(long timestamp);
+
+    /** Returns the keys on which commits have recently conflicted most. */
+    List<SequencerProtocol.ContendedKey> listContendedKeys(Cancellation cancellation);
+}

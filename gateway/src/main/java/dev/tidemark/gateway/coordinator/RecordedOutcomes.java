@@ -1,0 +1,79 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.CommitRequest.Boundary;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Answers a round from the outcomes that its transaction ids already have, instead of running it again. */
+final class RecordedOutcomes {
+    private RecordedOutcomes() {}
+
+    /** Returns the result of the leading transactions that are committed. {@code outcomes} must not be empty. */
+    static RoundResult replay(Workspace workspace, List<Boundary> boundaries, Map<TransactionId, Outcome> outcomes) {
+        List<LiveStatement> statements = workspace.getLive().getStatements();
+        List<StatementResult> results = new ArrayList<>();
+        List<Long> timestamps = new ArrayList<>();
+        for (Boundary boundary : boundaries) {
+            Outcome outcome = outcomes.get(boundary.id());
+            if (outcome == null || !outcome.committed()) {
+                break;
+            }
+            if (outcome.outputs().size() != boundary.endIndex() - results.size()) {
+                throw refuse(outcome, "was committed by a transaction with other statements");
+            }
+            outcome.outputs()
+                    .forEach(output ->
+                            results.add(createResult(workspace, statements.get(results.size()), outcome, output)));
+            timestamps.add(outcome.timestamp());
+        }
+        if (timestamps.isEmpty()) {
+            Outcome outcome = boundaries.stream()
+                    .map(boundary -> outcomes.get(boundary.id()))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElseThrow();
+            throw refuse(
+                    outcome,
+                    outcome.committed()
+                            ? "was committed by a transaction with other statements"
+                            : "was reported as not_committed and can never commit");
+        }
+        return new RoundResult(results, results.size(), timestamps, null, 0);
+    }
+
+    private static StatementResult createResult(
+            Workspace workspace, LiveStatement statement, Outcome outcome, StatementOutput output) {
+        if (outcome.stageId() == 0) {
+            return Results.create(statement, output);
+        }
+        Stage stage = workspace.getStage();
+        if (stage != null && stage.getId() == outcome.stageId()) {
+            workspace.markStageCommitted();
+            return Results.take(statement, output);
+        }
+        if (output.rowCount() > 0 && statement.returnsRows()) {
+            throw refuse(
+                    outcome,
+                    "is already committed at timestamp " + outcome.timestamp() + " with " + outcome.getRowCount()
+                            + " rows, but its result rows were too many to retain");
+        }
+        return Results.create(statement, new StatementOutput(output.rowCount(), List.of(), output.isQuery()));
+    }
+
+    private static SqlException refuse(Outcome outcome, String reason) {
+        return SqlError.of(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "request id \"" + outcome.id().getKeyColumns().get(0) + "\" " + reason)
+                .withHint("Use a new request id for a new transaction.")
+                .toException();
+    }
+}

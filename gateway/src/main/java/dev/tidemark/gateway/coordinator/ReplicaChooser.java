@@ -1,0 +1,64 @@
+package dev.tidemark.gateway.coordinator;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Chooses replicas by what recent calls showed, and says when a call is slow enough to hedge. Any thread may call any method. */
+final class ReplicaChooser {
+    private static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final int HEDGE_LATENCY_FACTOR = 4;
+    private static final int SMOOTHING_FACTOR = 64;
+
+    private final int localNodeId;
+    private final Map<Integer, Long> suspicionEndNanos = new ConcurrentHashMap<>();
+    /** Updated without synchronization, because a lost sample does not matter. */
+    private volatile long averageLatencyNanos;
+
+    ReplicaChooser(int localNodeId) {
+        this.localNodeId = localNodeId;
+    }
+
+    /**
+     * Returns the best of {@code replicas} that is not in {@code excludedNodeIds}, or -1. Calls with the same {@code
+     * rotation} agree among partitions that have the same replicas, so that one request can cover them.
+     */
+    int choose(List<Integer> replicas, Set<Integer> excludedNodeIds, int rotation, boolean preferLocal) {
+        int bestNodeId = -1;
+        long bestScore = Long.MIN_VALUE;
+        for (int nodeId : replicas) {
+            long score = Integer.toUnsignedLong(HashCommon.murmurHash3(rotation * 31 + nodeId));
+            score += preferLocal && nodeId == localNodeId ? 1L << 32 : 0;
+            score -= isSuspected(nodeId) ? 1L << 34 : 0;
+            if (score > bestScore && !excludedNodeIds.contains(nodeId)) {
+                bestScore = score;
+                bestNodeId = nodeId;
+            }
+        }
+        return bestNodeId;
+    }
+
+    /** Avoids {@code nodeId} for a short time, because it failed or was slower than another replica. */
+    void suspect(int nodeId) {
+        suspicionEndNanos.put(nodeId, System.nanoTime() + SUSPICION_NANOS);
+    }
+
+    void recordLatency(long nanos) {
+        long average = averageLatencyNanos;
+        averageLatencyNanos = average + (nanos - average) / SMOOTHING_FACTOR;
+    }
+
+    /** Returns the hedge delay of a selective read. It follows the latency, so that overload does not double the load. */
+    long getHedgeDelayNanos() {
+        return Math.max(MIN_HEDGE_DELAY_NANOS, HEDGE_LATENCY_FACTOR * averageLatencyNanos);
+    }
+
+    private boolean isSuspected(int nodeId) {
+        Long endNanos = suspicionEndNanos.get(nodeId);
+        return endNanos != null && endNanos - System.nanoTime() > 0;
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.ResultRows;
+import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.dataflow.ResultOrdering;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the outputs of statements into the results that their client receives. */
+final class Results {
+    private Results() {}
+
+    /** Returns the result that {@code output} describes completely. */
+    static StatementResult create(LiveStatement statement, StatementOutput output) {
+        return finish(statement, output.rowCount(), UpdateCursor.of(output.rows()));
+    }
+
+    /** Returns the result of a buffered statement. Rows that are in memory stay, for the outcome of the transaction. */
+    static StatementResult copy(LiveStatement statement, boolean isStaged) {
+        return isStaged
+                ? take(statement, null)
+                : create(statement, statement.getEffect().output());
+    }
+
+    /** Returns the result of a statement that holds its own rows, with the corrections in {@code output}, if any. */
+    static StatementResult take(LiveStatement statement, @Nullable StatementOutput output) {
+        ResultRows rows = statement.takeRows();
+        if (output != null) {
+            output.rows().forEach(update -> rows.add(update.row(), update.diff()));
+        }
+        return finish(statement, output == null ? statement.getRowCount() : output.rowCount(), rows.openCursor());
+    }
+
+    /** Returns the results of the statements of {@code live} that succeed at its current timestamp. */
+    static List<StatementResult> takeSucceeded(LiveTransaction live) {
+        List<StatementResult> results = new ArrayList<>(live.getSucceededCount());
+        live.getStatements()
+                .subList(0, live.getSucceededCount())
+                .forEach(statement -> results.add(take(statement, null)));
+        return results;
+    }
+
+    private static StatementResult finish(LiveStatement statement, long rowCount, UpdateCursor rows) {
+        ExecutablePlan plan = statement.getPlan();
+        return new StatementResult(
+                rowCount,
+                plan != null && plan.getPlan() instanceof StatementPlan.Query query
+                        ? ResultOrdering.finish(rows, query)
+                        : rows);
+    }
+}

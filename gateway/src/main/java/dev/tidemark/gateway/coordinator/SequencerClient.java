@@ -1,0 +1,92 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.log.LeaderClient;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.TransportException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Sends requests to the sequencer, wherever it runs. Any thread may call any method. */
+final class SequencerClient {
+    private static final long CALL_TIMEOUT_MILLIS = 5_000;
+
+    /** How long a cancelled commit still waits for its answer, so that cancelling rarely leaves the outcome unknown. */
+    private static final long CANCEL_GRACE_MILLIS = 1_000;
+
+    private static final Endpoint<SequencerRequest, SequencerResponse> SUBMIT_BULK =
+            SequencerProtocol.SUBMIT.withLane(Lane.BULK);
+
+    private final LeaderClient leader;
+
+    SequencerClient(LeaderClient leader) {
+        this.leader = leader;
+    }
+
+    /**
+     * Delivers {@code request} at most once. The response is {@link SequencerResponse.Indeterminate} if it may have been
+     * delivered without an answer, and an exception means that it was not delivered.
+     */
+    SequencerResponse sendOnce(SequencerRequest request, Cancellation cancellation) {
+        RetryPolicy retries = new RetryPolicy(cancellation);
+        while (true) {
+            cancellation.throwIfCancelled();
+            try {
+                return awaitDespiteCancellation(startCall(request), cancellation);
+            } catch (TransportException e) {
+                if (e.isPossiblyDelivered()) {
+                    return new SequencerResponse.Indeterminate();
+                }
+                retries.waitBeforeRetry(e);
+            }
+        }
+    }
+
+    /** Sends a request that is safe to repeat until it takes effect. */
+    SequencerResponse.Done send(SequencerRequest request, Cancellation cancellation) {
+        return finishCall(startCall(request), request, cancellation);
+    }
+
+    CompletableFuture<SequencerResponse> startCall(SequencerRequest request) {
+        return leader.call(
+                request instanceof SequencerRequest.AppendChunk ? SUBMIT_BULK : SequencerProtocol.SUBMIT,
+                request,
+                CALL_TIMEOUT_MILLIS);
+    }
+
+    /** Waits for {@code firstCall}, and repeats its {@code request}, which must be safe to repeat, until it takes effect. */
+    SequencerResponse.Done finishCall(
+            CompletableFuture<SequencerResponse> firstCall, SequencerRequest request, Cancellation cancellation) {
+        RetryPolicy retries = new RetryPolicy(cancellation);
+        for (CompletableFuture<SequencerResponse> call = firstCall; ; call = startCall(request)) {
+            try {
+                switch (cancellation.await(call)) {
+                    case SequencerResponse.Done done -> {
+                        return done;
+                    }
+                    case SequencerResponse.Refused(SqlError error) -> throw error.toException();
+                    default -> retries.waitBeforeRetry("the log leader keeps changing");
+                }
+            } catch (TransportException e) {
+                retries.waitBeforeRetry(e);
+            }
+        }
+    }
+
+    private static SequencerResponse awaitDespiteCancellation(
+            CompletableFuture<SequencerResponse> call, Cancellation cancellation) {
+        try {
+            return cancellation.await(call);
+        } catch (SqlException e) {
+            SequencerResponse unknown = new SequencerResponse.Indeterminate();
+            return new Cancellation()
+                    .await(call.copy().completeOnTimeout(unknown, CANCEL_GRACE_MILLIS, TimeUnit.MILLISECONDS));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.tidemark.gateway.coordinator;
+
+import com.google.common.collect.Lists;
+import dev.tidemark.commit.change.ChunkBuffers;
+import dev.tidemark.commit.change.ReadSet;
+import dev.tidemark.commit.change.TableUpdate;
+import dev.tidemark.commit.change.WriteExpansion;
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Streams the updates of one large transaction into the log, invisible until it commits. Not thread-safe. */
+final class Stage {
+    private static final int CHUNK_BYTES = 256 << 10;
+    private static final int MAX_CHUNKS_IN_FLIGHT = 6;
+
+    /** Up to this many bytes travel in the commit request, which saves a replication round per attempt. */
+    private static final int MAX_FINAL_BYTES = 128 << 10;
+
+    private final SequencerClient sequencer;
+    private final Supplier<Cancellation> cancellation;
+    private final long id;
+    private final int partitionCount;
+    private final ChunkBuffers buffers;
+    private final Queue<PendingChunk> pendingChunks = new ArrayDeque<>();
+    private final ReadSet newKeys = new ReadSet();
+    private final Map<Integer, TableDefinition> newKeyTables = new TreeMap<>();
+    private final Set<Integer> newKeyPartitions = new TreeSet<>();
+    private volatile int chunkCount;
+    private long chunkTimestamp;
+    private long validatedTimestamp;
+
+    private record PendingChunk(SequencerRequest.AppendChunk request, CompletableFuture<SequencerResponse> call) {}
+
+    Stage(SequencerClient sequencer, long gatewayInstance, int partitionCount, Supplier<Cancellation> cancellation) {
+        this.sequencer = sequencer;
+        this.cancellation = cancellation;
+        this.partitionCount = partitionCount;
+        buffers = new ChunkBuffers(partitionCount, CHUNK_BYTES);
+        id = sequencer
+                .send(new SequencerRequest.OpenStage(gatewayInstance), cancellation.get())
+                .timestamp();
+    }
+
+    long getId() {
+        return id;
+    }
+
+    /** Returns how many chunks have been sent. Any thread may call this method. */
+    int getChunkCount() {
+        return chunkCount;
+    }
+
+    void add(TableUpdate update, Catalog catalog) {
+        if (update.isNewKey()) {
+            newKeys.addKey(newKeyTables.computeIfAbsent(update.tableId(), catalog::getTable), update.key());
+            newKeyPartitions.add(Topology.getPartition(update.key(), partitionCount));
+        }
+        SequencerRequest.ChunkData chunk = buffers.add(update);
+        if (chunk != null) {
+            send(List.of(chunk));
+        }
+    }
+
+    /** Returns reads that cover every key that the stage inserts. */
+    List<ReadSpec> getNewKeyReads() {
+        return newKeys.toSpecs();
+    }
+
+    /** Returns the 23505 error that committing right after {@code timestamp} would cause, if any. */
+    @Nullable
+    SqlError validate(ClusterSource source, long timestamp) {
+        if (newKeyTables.isEmpty()) {
+            return null;
+        }
+        flush(0);
+        for (TableDefinition table : newKeyTables.values()) {
+            Update duplicate = source.validateStage(
+                    newKeyPartitions,
+                    partition -> new WorkerProtocol.ValidateStage(
+                            id, partition, validatedTimestamp, timestamp, chunkTimestamp, table.id()));
+            if (duplicate != null) {
+                return WriteExpansion.createUniqueViolation(table, duplicate.row());
+            }
+        }
+        validatedTimestamp = timestamp;
+        return null;
+    }
+
+    /** Waits until all but the last few updates are in the log. */
+    void flush() {
+        flush(MAX_FINAL_BYTES);
+    }
+
+    CommitRequest.StageCommit createCommit() {
+        flush();
+        return new CommitRequest.StageCommit(id, chunkCount, buffers.getTableIds(), buffers.copyChunks());
+    }
+
+    private void flush(int maxBufferedBytes) {
+        if (buffers.getBufferedBytes() > maxBufferedBytes) {
+            List<SequencerRequest.ChunkData> chunks = buffers.copyChunks();
+            int chunksPerRequest = (int) Math.max(1, (long) CHUNK_BYTES * chunks.size() / buffers.getBufferedBytes());
+            buffers.clear();
+            Lists.partition(chunks, chunksPerRequest).forEach(this::send);
+        }
+        awaitChunks(0);
+    }
+
+    private void send(List<SequencerRequest.ChunkData> chunks) {
+        SequencerRequest.AppendChunk request = new SequencerRequest.AppendChunk(id, chunkCount, chunks);
+        chunkCount = request.sequence() + 1;
+        pendingChunks.add(new PendingChunk(request, sequencer.startCall(request)));
+        awaitChunks(MAX_CHUNKS_IN_FLIGHT);
+    }
+
+    private void awaitChunks(int maxPendingCount) {
+        while (pendingChunks.size() > maxPendingCount) {
+            PendingChunk chunk = pendingChunks.element();
+            chunkTimestamp = Math.max(
+                    chunkTimestamp,
+                    sequencer
+                            .finishCall(chunk.call(), chunk.request(), cancellation.get())
+                            .timestamp());
+            pendingChunks.remove();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.ReadSet;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** What the rounds of one {@link Transaction} share. Its own thread changes it, and any thread may read its progress. */
+final class TransactionState {
+    private final TransactionOptions options;
+    private final long arrivalTimestamp;
+    private final ClusterSource source;
+    private ReadSet queryReads = new ReadSet();
+    private Cancellation cancellation = new Cancellation();
+    private Catalog catalog;
+    private final AtomicInteger attemptCount = new AtomicInteger();
+    private final AtomicInteger reservationCount = new AtomicInteger();
+    private final AtomicLong foldedUpdateCount = new AtomicLong();
+    private volatile Progress.Phase phase = Progress.Phase.IDLE;
+    private volatile @Nullable Stage stage;
+
+    TransactionState(Services services, TransactionOptions options) {
+        this.options = options;
+        ClusterView view = services.views().getView();
+        arrivalTimestamp = view.timestamp();
+        catalog = view.catalog();
+        source = services.openSource(() -> cancellation, () -> catalog, options.replicaIndex());
+    }
+
+    TransactionOptions getOptions() {
+        return options;
+    }
+
+    /** Returns a timestamp from before the transaction's statements arrived. */
+    long getArrivalTimestamp() {
+        return arrivalTimestamp;
+    }
+
+    ClusterSource getSource() {
+        return source;
+    }
+
+    /** Returns what queries have read and shown to the client. */
+    ReadSet getQueryReads() {
+        return queryReads;
+    }
+
+    void clearQueryReads() {
+        queryReads = new ReadSet();
+    }
+
+    Cancellation getCancellation() {
+        return cancellation;
+    }
+
+    void setCancellation(Cancellation current) {
+        cancellation = current;
+    }
+
+    /** Sets the catalog whose table definitions reads use. */
+    void setCatalog(Catalog current) {
+        catalog = current;
+    }
+
+    void setPhase(Progress.Phase current) {
+        phase = current;
+    }
+
+    void setStage(Stage current) {
+        stage = current;
+    }
+
+    void countAttempt() {
+        attemptCount.incrementAndGet();
+    }
+
+    void countReservation() {
+        reservationCount.incrementAndGet();
+    }
+
+    void countFoldedUpdates(long count) {
+        foldedUpdateCount.addAndGet(count);
+    }
+
+    Progress getProgress() {
+        Stage current = stage;
+        CommitReport.Statistics statistics = new CommitReport.Statistics(
+                attemptCount.get(),
+                source.getScannedRowCount(),
+                source.getChangeCount(),
+                foldedUpdateCount.get(),
+                reservationCount.get(),
+                current == null ? 0 : current.getChunkCount());
+        return new Progress(
+                phase == Progress.Phase.READING && current != null ? Progress.Phase.STAGING : phase, statistics);
+    }
+}

@@ -1,0 +1,34 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.ReadSet;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableKind;
+
+/**
+ * Records what the queries of a transaction read, for validation at its commit.
+ *
+ * <p>The stored rows of a view and their progress change with every refresh, while the view does not. They are left out:
+ * a view is read as those rows plus the changes of its inputs, and recording the latter covers it.
+ */
+record ValidatedSource(DataSource source, Catalog catalog, ReadSet reads) implements DataSource {
+    @Override
+    public UpdateCursor read(ReadSpec spec, long timestamp) {
+        record(spec);
+        return source.read(spec, timestamp);
+    }
+
+    @Override
+    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        record(spec);
+        return source.readChanges(spec, afterTimestamp, timestamp);
+    }
+
+    private void record(ReadSpec spec) {
+        if (catalog.getTable(spec.tableId()).kind() == TableKind.BASE) {
+            reads.add(spec);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.log.LeaderClient;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.transport.TransportException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest {@link ClusterView} that this gateway knows of. Commit responses advance it, and a refresh asks the log
+ * leader. Refreshes that overlap share one call. Any thread may call any method.
+ */
+final class ViewTracker implements AutoCloseable {
+    private static final long CALL_TIMEOUT_MILLIS = 2_000;
+
+    /** An idle gateway stays close enough to the end of the log for its next write to be folded. */
+    private static final long POLL_INTERVAL_MILLIS = 50;
+
+    private final LeaderClient leader;
+    private final AtomicReference<ClusterView> view =
+            new AtomicReference<>(new ClusterView(0, Catalog.INITIAL, Topology.UNINITIALIZED, 0));
+    private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("view-tracker").daemon().factory());
+    private boolean callInFlight;
+    /** Completed by the call after the one in flight, which may have started before its callers did. */
+    private @Nullable CompletableFuture<ClusterView> nextRefresh;
+
+    ViewTracker(LeaderClient leader) {
+        this.leader = leader;
+        poller.scheduleWithFixedDelay(this::startRefresh, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    ClusterView getView() {
+        return Objects.requireNonNull(view.get());
+    }
+
+    /** Returns a view that includes everything committed before the call. */
+    ClusterView refresh(Cancellation cancellation) {
+        RetryPolicy retries = new RetryPolicy(cancellation);
+        while (true) {
+            try {
+                return cancellation.await(startRefresh());
+            } catch (TransportException e) {
+                retries.waitBeforeRetry(e);
+            }
+        }
+    }
+
+    /** Refreshes the view if the leader answers. Without it the view is only older, which every caller tolerates. */
+    void tryRefresh() {
+        startRefresh().exceptionally(_ -> getView()).join();
+    }
+
+    /** Notes that {@code timestamp} is committed, and that the catalog had {@code catalogVersion} at it. */
+    void observe(long timestamp, long catalogVersion) {
+        view.updateAndGet(known -> timestamp > known.timestamp()
+                        && catalogVersion == known.catalog().version()
+                ? known.withTimestamp(timestamp)
+                : known);
+    }
+
+    @Override
+    public void close() {
+        poller.shutdownNow();
+    }
+
+    private CompletableFuture<ClusterView> startRefresh() {
+        CompletableFuture<ClusterView> refresh;
+        synchronized (this) {
+            if (callInFlight) {
+                nextRefresh = nextRefresh == null ? new CompletableFuture<>() : nextRefresh;
+                return nextRefresh;
+            }
+            callInFlight = true;
+            refresh = new CompletableFuture<>();
+        }
+        callLeader(refresh);
+        return refresh;
+    }
+
+    private void callLeader(CompletableFuture<ClusterView> refresh) {
+        ClusterView known = getView();
+        SequencerProtocol.StateRequest request = new SequencerProtocol.StateRequest(
+                known.catalog().version(), known.topology().version());
+        leader.call(SequencerProtocol.GET_STATE, request, CALL_TIMEOUT_MILLIS).whenComplete((response, failure) -> {
+            ClusterView latest = failure == null ? install(known, response) : known;
+            CompletableFuture<ClusterView> next;
+            synchronized (this) {
+                next = nextRefresh;
+                nextRefresh = null;
+                callInFlight = next != null;
+            }
+            if (next != null) {
+                callLeader(next);
+            }
+            if (failure == null) {
+                refresh.complete(latest);
+            } else {
+                refresh.completeExceptionally(failure);
+            }
+        });
+    }
+
+    private ClusterView install(ClusterView known, SequencerProtocol.StateResponse response) {
+        ClusterView received = new ClusterView(
+                response.timestamp(),
+                Objects.requireNonNullElse(response.catalog(), known.catalog()),
+                Objects.requireNonNullElse(response.topology(), known.topology()),
+                response.outcomesSince());
+        // A later timestamp was observed under the known catalog, so the catalog has not changed in between.
+        view.updateAndGet(current ->
+                current.timestamp() > received.timestamp() ? received.withTimestamp(current.timestamp()) : received);
+        return received;
+    }
+}

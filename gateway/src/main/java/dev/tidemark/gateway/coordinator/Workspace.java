@@ -1,0 +1,218 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.TableUpdate;
+import dev.tidemark.commit.change.TransactionHost;
+import dev.tidemark.commit.change.WorkingSet;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The statements that will go into one commit request, evaluated against the cluster, and the resources that they hold.
+ * One thread at a time uses it.
+ */
+final class Workspace implements TransactionHost, AutoCloseable {
+    private final Services services;
+    private final TransactionState state;
+    private final List<Statement> statements = new ArrayList<>();
+    private final LiveTransaction live;
+    private final HistoryHold hold;
+    private volatile @Nullable Stage stage;
+    private boolean stageCommitted;
+
+    /** Ends an evaluation whose plans a catalog change has invalidated. */
+    static final class PlanChangedException extends RuntimeException {
+        PlanChangedException() {
+            super(null, null, false, false);
+        }
+
+        /** Returns the error for a transaction that cannot be planned again. */
+        SqlError toError() {
+            return SqlError.of(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: a concurrent statement changed the definition of a table");
+        }
+    }
+
+    Workspace(Services services, TransactionState state, ClusterView view, boolean mustStaySmall) {
+        this.services = services;
+        this.state = state;
+        state.setCatalog(view.catalog());
+        hold = new HistoryHold(services.holds(), view.timestamp());
+        live = new LiveTransaction(this, view.catalog(), view.timestamp(), new WorkingSet(), mustStaySmall);
+    }
+
+    LiveTransaction getLive() {
+        return live;
+    }
+
+    @Nullable
+    Stage getStage() {
+        return stage;
+    }
+
+    /** Returns the stage, and opens it first if the transaction has staged no update yet. */
+    Stage openStage() {
+        Stage current = stage;
+        if (current == null) {
+            current = new Stage(
+                    services.sequencer(),
+                    services.instanceId(),
+                    services.views().getView().topology().getPartitionCount(),
+                    state::getCancellation);
+            stage = current;
+            state.setStage(current);
+        }
+        return current;
+    }
+
+    void add(Statement statement) {
+        statements.add(statement);
+        try {
+            live.add(LiveStatement.create(
+                    statement.planner().apply(live.getCatalog()), statement.context(), statement.input()));
+        } catch (SqlException e) {
+            live.add(LiveStatement.createFailed(e.getError()));
+        }
+    }
+
+    boolean holds(int index, Statement statement) {
+        return index < statements.size() && statements.get(index) == statement;
+    }
+
+    void truncate(int statementCount) {
+        live.truncate(statementCount);
+        statements.subList(statementCount, statements.size()).clear();
+    }
+
+    /** Catches up to {@code view}. */
+    void moveTo(ClusterView view) {
+        if (view.catalog().version() != live.getCatalog().version()) {
+            adoptCatalog(view.catalog());
+        }
+        moveTo(view.timestamp());
+    }
+
+    /** Catches up to {@code timestamp}, at which the catalog is unchanged. */
+    void moveTo(long timestamp) {
+        if (timestamp > live.getTimestamp()) {
+            for (ReadSpec spec : getValidatedReads()) {
+                requireUnchanged(spec, timestamp);
+            }
+            live.advance(timestamp);
+            hold.moveTo(timestamp);
+        }
+    }
+
+    /** Returns the reads that no concurrent transaction may change. */
+    List<ReadSpec> getValidatedReads() {
+        List<ReadSpec> queryReads = state.getQueryReads().toSpecs();
+        return live.readsStagedKeys()
+                ? Stream.concat(queryReads.stream(), openStage().getNewKeyReads().stream())
+                        .toList()
+                : queryReads;
+    }
+
+    void markStageCommitted() {
+        stageCommitted = true;
+    }
+
+    @Override
+    public DataSource getSource() {
+        return state.getSource();
+    }
+
+    @Override
+    public Cancellation getCancellation() {
+        return state.getCancellation();
+    }
+
+    @Override
+    public void stage(TableUpdate update) {
+        openStage().add(update, live.getCatalog());
+    }
+
+    @Override
+    public @Nullable SqlError validateStage(long timestamp) {
+        return openStage().validate(state.getSource(), timestamp);
+    }
+
+    @Override
+    public long allocateSequenceValue(int sequenceId) {
+        return services.sequences().allocate(sequenceId, getCancellation());
+    }
+
+    @Override
+    public List<Row> readSystemRelation(String name, Row arguments) {
+        return state.getOptions().systemRelations().apply(name, arguments);
+    }
+
+    @Override
+    public void close() {
+        live.close();
+        hold.close();
+        Stage current = stage;
+        if (current != null && !stageCommitted) {
+            services.background().execute(() -> dropStage(current.getId()));
+        }
+    }
+
+    /** Repeats the drop until the log has it, because the cluster drops only the stages of dead gateways by itself. */
+    private void dropStage(long stageId) {
+        SequencerRequest request = new SequencerRequest.Propose(new ControlRecord.StageDropped(stageId));
+        try {
+            services.sequencer().send(request, new Cancellation());
+        } catch (SqlException e) {
+            services.background().execute(() -> dropStage(stageId));
+        }
+    }
+
+    private void adoptCatalog(Catalog catalog) {
+        for (int index = 0; index < statements.size(); index++) {
+            ExecutablePlan plan = live.getStatements().get(index).getPlan();
+            if (plan != null && !isStillValid(plan, statements.get(index), catalog)) {
+                throw new PlanChangedException();
+            }
+        }
+        live.setCatalog(catalog);
+        state.setCatalog(catalog);
+    }
+
+    private static boolean isStillValid(ExecutablePlan plan, Statement statement, Catalog catalog) {
+        try {
+            return plan.isEquivalent(statement.planner().apply(catalog));
+        } catch (SqlException e) {
+            return false;
+        }
+    }
+
+    private void requireUnchanged(ReadSpec spec, long timestamp) {
+        try (UpdateCursor changes = getSource().readChanges(spec, live.getTimestamp(), timestamp)) {
+            for (List<Update> batch = changes.next(); batch != null; batch = changes.next()) {
+                if (!batch.isEmpty()) {
+                    throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access: a concurrent transaction changed rows of \""
+                                    + live.getCatalog().getTable(spec.tableId()).name()
+                                    + "\" that this transaction read");
+                }
+            }
+        }
+    }
+}
