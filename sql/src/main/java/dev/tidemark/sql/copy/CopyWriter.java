@@ -3,13 +3,19 @@ package dev.tidemark.sql.copy;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
 
-/** Writer. */
+/** Formats the rows of COPY TO. The header and the trailer may be empty. */
 public interface CopyWriter {
     static CopyWriter create(CopyOptions options, List<String> columnNames, List<SqlType> types, ZoneId zone) {
-        throw SqlException.createUnsupported("COPY");
+        if (!options.encoding().equals(StandardCharsets.UTF_8)) {
+            throw SqlException.createUnsupported("COPY TO in an encoding other than UTF8");
+        }
+        return options.format() == CopyOptions.Format.BINARY
+                ? new BinaryCopyWriter(types)
+                : new DelimitedCopyWriter(options, columnNames, types, zone);
     }
 
     byte[] formatHeader();

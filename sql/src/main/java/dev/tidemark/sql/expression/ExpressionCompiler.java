@@ -6,21 +6,24 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.function.FunctionRegistry;
 import dev.tidemark.sql.value.ValueFormats;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Compiles expressions to trees of closures. Compilation costs about one allocation per node. */
 public final class ExpressionCompiler {
     private ExpressionCompiler() {}
 
     public static Evaluator compile(Expression expression) {
         return switch (expression) {
-            case Expression.Column(int index, _) -> (row, _) -> row.get(index);
+            case Expression.Column(int index, SqlType _) -> (row, _) -> row.get(index);
             case Expression.Constant constant -> {
                 Object value = constant.value();
                 yield (_, _) -> value;
             }
-            case Expression.Parameter(int index, _) -> (_, context) -> context.parameters().get(index);
+            case Expression.Parameter(int index, SqlType _) ->
+                (_, context) -> context.parameters().get(index);
             case Expression.Call call -> compileCall(call);
             case Expression.Comparison comparison -> ComparisonCompiler.compileComparison(comparison);
             case Expression.AnyComparison comparison -> ComparisonCompiler.compileAnyComparison(comparison);
@@ -38,7 +41,8 @@ public final class ExpressionCompiler {
             case Expression.Coalesce coalesce -> compileCoalesce(compileAll(coalesce.operands()));
             case Expression.Tuple tuple -> compileTuple(tuple.elements());
             case Expression.Raise raise -> compileRaise(raise);
-            case Expression.OuterColumn _, Expression.Subquery _ -> throw SqlException.createUnsupported("a subquery in this position");
+            case Expression.OuterColumn _, Expression.Subquery _ ->
+                throw SqlException.createUnsupported("a subquery in this position");
         };
     }
 
@@ -108,7 +112,8 @@ public final class ExpressionCompiler {
     private static Evaluator compileTuple(List<Expression> elements) {
         Evaluator[] evaluators = compileAll(elements);
         for (int index = 0; index < evaluators.length; index++) {
-            if (!(Expressions.stripRelabeling(elements.get(index)) instanceof Expression.Column column && column.index() == index)) {
+            if (!(Expressions.stripRelabeling(elements.get(index)) instanceof Expression.Column column
+                    && column.index() == index)) {
                 return (row, context) -> Row.of(evaluateAll(evaluators, row, context));
             }
         }
@@ -122,7 +127,10 @@ public final class ExpressionCompiler {
         return (row, context) -> {
             Object value = evaluator.evaluate(row, context);
             SqlError error = raise.error();
-            throw (value == null ? error : error.withDetail(ValueFormats.formatText(value, detail.type(), java.time.ZoneOffset.UTC))).toException();
+            throw (value == null
+                            ? error
+                            : error.withDetail(ValueFormats.formatText(value, detail.type(), ZoneOffset.UTC)))
+                    .toException();
         };
     }
 }

@@ -1,12 +1,159 @@
 package dev.tidemark.sql.function;
 
-import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Interval;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Values;
+import dev.tidemark.sql.value.DateTimes;
+import dev.tidemark.sql.value.Intervals;
+import dev.tidemark.sql.value.JsonText;
+import dev.tidemark.sql.value.TimeZones;
+import dev.tidemark.sql.value.ValueErrors;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The set-returning functions. */
 public final class SetFunctions {
+    private static final OverloadTable<SetFunction> OVERLOADS = new OverloadTable<>();
+
+    static {
+        for (String type : List.of("int4", "int8")) {
+            define("generate_series(%1$s,%1$s):%1$s".formatted(type), arguments -> generateIntegers(arguments, 1));
+            define(
+                    "generate_series(%1$s,%1$s,%1$s):%1$s".formatted(type),
+                    arguments -> generateIntegers(arguments, arguments.getLong(2)));
+        }
+        define("generate_series(numeric,numeric):numeric", arguments -> generateNumerics(arguments, BigDecimal.ONE));
+        define(
+                "generate_series(numeric,numeric,numeric):numeric",
+                arguments -> generateNumerics(arguments, getValue(arguments, 2)));
+        define(
+                "generate_series(timestamp,timestamp,interval):timestamp",
+                arguments -> generateTimestamps(arguments, ZoneOffset.UTC));
+        define(
+                "generate_series(timestamptz,timestamptz,interval,$zone):timestamptz",
+                arguments -> generateTimestamps(arguments, TimeZones.getZone(getValue(arguments, 3))));
+        define("generate_subscripts(int2vector,int4):int4", arguments -> generateSubscripts(arguments, 0));
+        define("generate_subscripts(anyarray,int4):int4", arguments -> generateSubscripts(arguments, 1));
+        define("unnest(anyarray):anyelement", arguments -> expandArray(getValue(arguments, 0)));
+        define("_pg_expandarray(anyarray):x anyelement,n int4", arguments -> {
+            Row array = getValue(arguments, 0);
+            return IntStream.range(0, array.getWidth()).mapToObj(index -> Row.of(array.get(index), index + 1L));
+        });
+        define(
+                "string_to_table(text,text):text",
+                arguments -> expandArray(ArrayFunctions.splitText(getValue(arguments, 0), getValue(arguments, 1))));
+        define(
+                "regexp_split_to_table(text,text):text",
+                arguments ->
+                        expandArray(PatternFunctions.splitText(getValue(arguments, 0), getValue(arguments, 1), "")));
+        define(
+                "regexp_matches(text,text):_text",
+                arguments -> PatternFunctions.findMatches(getValue(arguments, 0), getValue(arguments, 1), "").stream()
+                        .map(Row::of));
+        define(
+                "regexp_matches(text,text,text):_text",
+                arguments ->
+                        PatternFunctions.findMatches(
+                                        getValue(arguments, 0), getValue(arguments, 1), getValue(arguments, 2))
+                                .stream()
+                                .map(Row::of));
+        define(
+                "jsonb_array_elements(jsonb):value jsonb",
+                arguments -> JsonFunctions.getElements(getValue(arguments, 0)).stream()
+                        .map(element -> Row.of(JsonText.formatJson(element))));
+        define(
+                "jsonb_array_elements_text(jsonb):value text",
+                arguments -> JsonFunctions.getElements(getValue(arguments, 0)).stream()
+                        .map(element -> Row.of(JsonText.formatUnquoted(element))));
+        define(
+                "jsonb_object_keys(jsonb):text",
+                arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).keySet().stream()
+                        .map(Row::of));
+        define(
+                "jsonb_each(jsonb):key text,value jsonb",
+                arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).entrySet().stream()
+                        .map(member -> Row.of(member.getKey(), JsonText.formatJson(member.getValue()))));
+        define(
+                "jsonb_each_text(jsonb):key text,value text",
+                arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).entrySet().stream()
+                        .map(member -> Row.of(member.getKey(), JsonText.formatUnquoted(member.getValue()))));
+    }
+
     private SetFunctions() {}
 
+    /** Returns the function for {@link ResolvedCall#function}. */
     public static SetFunction getFunction(String identifier) {
-        throw SqlException.createUnsupported(identifier);
+        return OVERLOADS.getImplementation(identifier);
+    }
+
+    static List<Signature> getSignatures(String name) {
+        return OVERLOADS.getSignatures(name);
+    }
+
+    private static void define(String declaration, Function<Row, Stream<Row>> body) {
+        OVERLOADS.addOverload(
+                declaration,
+                arguments -> Arrays.asList(arguments.getValues()).contains(null)
+                        ? Collections.emptyIterator()
+                        : body.apply(arguments).iterator());
+    }
+
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+    private static <T> T getValue(Row arguments, int index) {
+        return (T) Objects.requireNonNull(arguments.get(index));
+    }
+
+    private static Stream<Row> expandArray(Row array) {
+        return Arrays.stream(array.getValues()).map(element -> Row.of(new Object[] {element}));
+    }
+
+    private static Stream<Row> generateSubscripts(Row arguments, long lowerBound) {
+        int count = arguments.getLong(1) == 1
+                ? SetFunctions.<Row>getValue(arguments, 0).getWidth()
+                : 0;
+        return LongStream.range(lowerBound, lowerBound + count).mapToObj(Row::of);
+    }
+
+    private static Stream<Row> generateIntegers(Row arguments, long step) {
+        return generateSeries(
+                arguments,
+                Long.signum(step),
+                (Long value) -> (value + step < value) == (step < 0) ? value + step : null);
+    }
+
+    private static Stream<Row> generateNumerics(Row arguments, BigDecimal step) {
+        return generateSeries(arguments, step.signum(), (BigDecimal value) -> value.add(step));
+    }
+
+    private static Stream<Row> generateTimestamps(Row arguments, ZoneId zone) {
+        Interval step = getValue(arguments, 2);
+        return generateSeries(
+                arguments,
+                Values.compare(step, Intervals.ZERO),
+                (Long value) -> DateTimes.addInterval(value, step, zone));
+    }
+
+    /** {@code successor} returns null when the next value would overflow. */
+    private static <T> Stream<Row> generateSeries(Row arguments, int direction, Function<T, @Nullable T> successor) {
+        if (direction == 0) {
+            throw ValueErrors.createInvalidArgument("step size cannot equal zero");
+        }
+        Object end = arguments.get(1);
+        return Stream.iterate(
+                        SetFunctions.<T>getValue(arguments, 0),
+                        value -> value != null
+                                && Integer.signum(Values.compare(value, end)) != Integer.signum(direction),
+                        successor::apply)
+                .map(Row::of);
     }
 }

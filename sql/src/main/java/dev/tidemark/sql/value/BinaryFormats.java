@@ -238,15 +238,7 @@ final class BinaryFormats {
             output.writeInt(array.getWidth());
             output.writeInt(lowerBound);
         }
-        for (Object element : array.getValues()) {
-            if (element == null) {
-                output.writeInt(-1);
-            } else {
-                byte[] bytes = formatValue(element, elementType);
-                output.writeInt(bytes.length);
-                output.write(bytes);
-            }
-        }
+        output.write(ValueFormats.formatBinaryFields(array, _ -> elementType));
         return output.toByteArray();
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one date, time or timestamp as PostgreSQL does with {@code DateStyle = 'ISO, MDY'}. */
-public final class DateTimeParser {
+final class DateTimeParser {
     static final int MAX_OFFSET_HOURS = 15;
 
     private static final int MAX_INPUT_LENGTH = 160;
@@ -62,12 +62,6 @@ public final class DateTimeParser {
         }
         DateTimeParser parser = new DateTimeParser(input, kind);
         return kind == TypeKind.TIME ? parser.parseTimeOfDay() : parser.parseDateTime(zone);
-    }
-
-    /** Returns whether the {@code timestamptz} literal {@code input} means the same in every time zone. */
-    public static boolean hasZone(String input) {
-        return parseText(input, TypeKind.TIMESTAMPTZ, ZoneOffset.UTC)
-                == parseText(input, TypeKind.TIMESTAMPTZ, ZoneOffset.ofHours(1));
     }
 
     private long parseTimeOfDay() {

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.value;
 
+import com.google.common.base.Utf8;
 import dev.tidemark.core.Values;
 import java.util.Comparator;
 import java.util.List;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Json {
     Json NULL = new Scalar(null);
     /** The order of object keys in {@code jsonb}: by length in UTF-8, then by code point. */
-    Comparator<String> KEY_ORDER = Comparator.<String>comparingInt(com.google.common.base.Utf8::encodedLength)
-            .thenComparing(Values::compare);
+    Comparator<String> KEY_ORDER =
+            Comparator.<String>comparingInt(Utf8::encodedLength).thenComparing(Values::compare);
 
     /** {@code value} is a {@link String}, {@link BigDecimal}, {@link Boolean} or null. */
     record Scalar(@Nullable Object value) implements Json {}

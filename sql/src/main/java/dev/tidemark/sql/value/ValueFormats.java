@@ -3,6 +3,8 @@ package dev.tidemark.sql.value;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Row;
@@ -12,11 +14,14 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -126,6 +131,18 @@ public final class ValueFormats {
         return BinaryFormats.formatValue(value, type);
     }
 
+    /** Returns each value of {@code row} in binary after its length, which is -1 for NULL, as in arrays and binary COPY. */
+    public static byte[] formatBinaryFields(Row row, IntFunction<SqlType> typeByIndex) {
+        ByteArrayDataOutput output = ByteStreams.newDataOutput();
+        for (int index = 0; index < row.getWidth(); index++) {
+            Object value = row.get(index);
+            byte[] bytes = value == null ? new byte[0] : formatBinary(value, typeByIndex.apply(index));
+            output.writeInt(value == null ? -1 : bytes.length);
+            output.write(bytes);
+        }
+        return output.toByteArray();
+    }
+
     /** Decodes text from a client, which must be well-formed UTF-8 without a zero byte. */
     public static String decodeUtf8(byte[] bytes, int offset, int length) {
         String text = new String(bytes, offset, length, StandardCharsets.UTF_8);
@@ -136,13 +153,18 @@ public final class ValueFormats {
         int replacementIndex = text.indexOf('\uFFFD');
         if (replacementIndex >= 0 && !Utf8.isWellFormed(bytes, offset, length)) {
             ByteBuffer input = ByteBuffer.wrap(bytes, offset, length);
-            StandardCharsets.UTF_8.newDecoder().decode(input, java.nio.CharBuffer.allocate(length), true);
+            StandardCharsets.UTF_8.newDecoder().decode(input, CharBuffer.allocate(length), true);
             throw new SqlException(
                     SqlState.CHARACTER_NOT_IN_REPERTOIRE,
                     "invalid byte sequence for encoding \"UTF8\": 0x"
                             + HexFormat.of().toHexDigits(input.get()));
         }
         return text;
+    }
+
+    /** Returns whether {@code encoding} is one of the spellings of UTF-8, the only supported encoding. */
+    public static boolean isUtf8Name(String encoding) {
+        return Set.of("utf8", "utf-8", "unicode").contains(Ascii.toLowerCase(encoding));
     }
 
     /** Accepts any unambiguous prefix of true, false, yes, no, on and off, and the digits 1 and 0. */

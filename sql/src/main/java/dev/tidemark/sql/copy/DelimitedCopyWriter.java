@@ -1,0 +1,107 @@
+package dev.tidemark.sql.copy;
+
+import com.google.common.base.CharMatcher;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.value.ValueFormats;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the text and CSV formats. */
+final class DelimitedCopyWriter implements CopyWriter {
+    private final CopyOptions options;
+    private final List<String> columnNames;
+    private final List<SqlType> types;
+    private final ZoneId zone;
+    private final boolean isCsv;
+    private final boolean[] forcesQuotes;
+    private final CharMatcher specialCharacters;
+    private final StringBuilder line = new StringBuilder();
+
+    DelimitedCopyWriter(CopyOptions options, List<String> columnNames, List<SqlType> types, ZoneId zone) {
+        this.options = options;
+        this.columnNames = columnNames;
+        this.types = types;
+        this.zone = zone;
+        isCsv = options.format() == CopyOptions.Format.CSV;
+        forcesQuotes = CopyOptions.selectColumns(options.forceQuote(), columnNames);
+        specialCharacters = CharMatcher.anyOf((char) options.delimiter()
+                + (isCsv ? "\r\n" + (char) options.quote() : "\\" + LineParser.ESCAPED_CHARACTERS));
+    }
+
+    @Override
+    public byte[] formatHeader() {
+        if (options.header() == CopyOptions.Header.ABSENT) {
+            return new byte[0];
+        }
+        for (int column = 0; column < columnNames.size(); column++) {
+            appendField(column, columnNames.get(column), false);
+        }
+        return finishLine();
+    }
+
+    @Override
+    public byte[] formatRow(Row row) {
+        for (int column = 0; column < types.size(); column++) {
+            Object value = row.get(column);
+            appendField(
+                    column,
+                    value == null ? null : ValueFormats.formatText(value, types.get(column), zone),
+                    forcesQuotes[column]);
+        }
+        return finishLine();
+    }
+
+    @Override
+    public byte[] formatTrailer() {
+        return new byte[0];
+    }
+
+    private byte[] finishLine() {
+        byte[] bytes = line.append('\n').toString().getBytes(StandardCharsets.UTF_8);
+        line.setLength(0);
+        return bytes;
+    }
+
+    private void appendField(int column, @Nullable String text, boolean isQuotingForced) {
+        if (column > 0) {
+            line.append((char) options.delimiter());
+        }
+        if (text == null) {
+            line.append(options.nullText());
+        } else if (isCsv
+                && (isQuotingForced
+                        || text.equals(options.nullText())
+                        || text.equals("\\.")
+                        || specialCharacters.matchesAnyOf(text))) {
+            appendQuoted(text);
+        } else if (!isCsv && specialCharacters.matchesAnyOf(text)) {
+            appendEscaped(text);
+        } else {
+            line.append(text);
+        }
+    }
+
+    private void appendQuoted(String text) {
+        line.append((char) options.quote());
+        for (char next : text.toCharArray()) {
+            if (next == options.quote() || next == options.escape()) {
+                line.append((char) options.escape());
+            }
+            line.append(next);
+        }
+        line.append((char) options.quote());
+    }
+
+    private void appendEscaped(String text) {
+        for (char next : text.toCharArray()) {
+            if (specialCharacters.matches(next)) {
+                line.append('\\');
+            }
+            int index = LineParser.ESCAPED_CHARACTERS.indexOf(next);
+            line.append(index < 0 ? next : LineParser.ESCAPE_LETTERS.charAt(index));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package dev.tidemark.sql.function;
+
+import com.google.common.base.Splitter;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Values;
+import dev.tidemark.sql.value.Texts;
+import dev.tidemark.sql.value.ValueFormats;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The operators and functions on one-dimensional arrays. */
+final class ArrayFunctions {
+    private ArrayFunctions() {}
+
+    static void defineAll(FunctionRegistry registry) {
+        registry.define(
+                "$subscript(anyarray,int4,int4):anyelement",
+                (Row array, Long index, Long lowerBound) -> index >= lowerBound && index - lowerBound < array.getWidth()
+                        ? array.get((int) (index - lowerBound))
+                        : null);
+        registry.define("cardinality(anyarray):int4", (Row array) -> (long) array.getWidth());
+        registry.define(
+                "array_length array_upper(anyarray,int4):int4",
+                (Row array, Long dimension) -> array.getWidth() > 0 && dimension == 1 ? (long) array.getWidth() : null);
+        registry.define(
+                "array_lower(anyarray,int4):int4",
+                (Row array, Long dimension) -> array.getWidth() > 0 && dimension == 1 ? 1L : null);
+        registry.define("array_ndims(anyarray):int4", (Row array) -> array.getWidth() > 0 ? 1L : null);
+        registry.define("@>(anyarray,anyarray):bool", ArrayFunctions::containsAll);
+        registry.define("<@(anyarray,anyarray):bool", (Row inner, Row outer) -> containsAll(outer, inner));
+        registry.define(
+                "&&(anyarray,anyarray):bool",
+                (Row left, Row right) -> Arrays.stream(left.getValues())
+                        .anyMatch(element -> element != null && findIndex(right, element) >= 0));
+        registry.defineNullable(
+                "|| array_cat(anyarray,anyarray):anyarray",
+                arguments -> arguments.getNullable(0) == null
+                        ? arguments.getNullable(1)
+                        : concatenate(arguments.getNullable(0), arguments.getNullable(1)));
+        registry.defineNullable(
+                "|| array_append(anyarray,anyelement):anyarray",
+                arguments -> concatenate(arguments.getNullable(0), Row.of(arguments.getNullable(1))));
+        registry.defineNullable(
+                "|| array_prepend(anyelement,anyarray):anyarray",
+                arguments -> concatenate(Row.of(arguments.getNullable(0)), arguments.getNullable(1)));
+        registry.defineNullable("array_position(anyarray,anyelement):int4", arguments -> {
+            int index = arguments.getNullable(0) instanceof Row array ? findIndex(array, arguments.getNullable(1)) : -1;
+            return index < 0 ? null : index + 1L;
+        });
+        registry.defineNullable(
+                "array_remove(anyarray,anyelement):anyarray",
+                arguments -> arguments.getNullable(0) instanceof Row array
+                        ? Row.of(Arrays.stream(array.getValues())
+                                .filter(element -> Values.compare(element, arguments.getNullable(1)) != 0)
+                                .toArray())
+                        : null);
+        registry.defineVariadic(
+                "array_to_string(anyarray,text,$zone):text", arguments -> joinElements(arguments, null));
+        registry.defineNullable(
+                "array_to_string(anyarray,text,text,$zone):text",
+                arguments -> arguments.getNullable(0) == null || arguments.getNullable(1) == null
+                        ? null
+                        : joinElements(arguments, (String) arguments.getNullable(2)));
+        registry.defineNullable(
+                "string_to_array(text,text):_text",
+                arguments -> arguments.getNullable(0) instanceof String text
+                        ? splitText(text, (String) arguments.getNullable(1))
+                        : null);
+    }
+
+    /** Splits into characters if {@code delimiter} is null. */
+    static Row splitText(String text, @Nullable String delimiter) {
+        if (text.isEmpty() || delimiter == null) {
+            return Row.of(text.codePoints().mapToObj(Character::toString).toArray());
+        }
+        return delimiter.isEmpty()
+                ? Row.of(text)
+                : Row.of(Splitter.on(delimiter).splitToList(text).toArray());
+    }
+
+    private static Row concatenate(@Nullable Object left, @Nullable Object right) {
+        Row result = ((Row) Objects.requireNonNullElse(left, Row.EMPTY))
+                .concat((Row) Objects.requireNonNullElse(right, Row.EMPTY));
+        Texts.checkLength(result.getWidth());
+        return result;
+    }
+
+    private static int findIndex(Row array, @Nullable Object element) {
+        return IntStream.range(0, array.getWidth())
+                .filter(index -> Values.compare(array.get(index), element) == 0)
+                .findFirst()
+                .orElse(-1);
+    }
+
+    private static boolean containsAll(Row outer, Row inner) {
+        return Arrays.stream(inner.getValues()).allMatch(element -> element != null && findIndex(outer, element) >= 0);
+    }
+
+    private static String joinElements(Arguments arguments, @Nullable String nullText) {
+        SqlType elementType = arguments.getType(0).toElementType();
+        return StringFunctions.joinTexts(
+                arguments.getText(1),
+                Arrays.stream(arguments.<Row>getValue(0).getValues())
+                        .map(element -> element == null
+                                ? nullText
+                                : ValueFormats.formatText(element, elementType, arguments.getZone()))
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+}

@@ -1,0 +1,162 @@
+package dev.tidemark.sql.function;
+
+import com.google.common.base.Ascii;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.function.CastRules.Converter;
+import dev.tidemark.sql.function.CastRules.Rule;
+import dev.tidemark.sql.value.TimeZones;
+import dev.tidemark.sql.value.TypeModifiers;
+import dev.tidemark.sql.value.ValueFormats;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds and compiles casts. A cast is a call whose source and target are the types of its first argument and its result.
+ * It has the session's time zone as a second argument if it involves a {@code timestamptz}; otherwise it runs in UTC.
+ */
+public final class Casts {
+    /** Truncates strings that are too long. */
+    private static final String EXPLICIT_CAST = "cast";
+    /** Refuses strings that are too long. */
+    private static final String ASSIGNMENT_CAST = "assignment_cast";
+
+    private static final Map<String, Integer> RELATIVE_DAYS = Map.of("yesterday", -1, "today", 0, "tomorrow", 1);
+
+    private Casts() {}
+
+    public static boolean isCast(Expression.Call call) {
+        return call.function().equals(EXPLICIT_CAST) || call.function().equals(ASSIGNMENT_CAST);
+    }
+
+    static boolean isAllowed(SqlType source, SqlType target, CastContext context) {
+        Rule rule = findRule(source, target);
+        return rule != null && rule.context().compareTo(context) <= 0;
+    }
+
+    /** Returns the element type of an array or an {@code int2vector}. */
+    static SqlType getElementType(SqlType arrayType) {
+        return arrayType.isArray() ? arrayType.toElementType() : SqlType.INT2;
+    }
+
+    /** Returns the cast of {@code operand}, which {@link #isAllowed} must permit. An invalid literal fails here. */
+    static Expression createCast(Expression operand, SqlType target, CastContext context) {
+        SqlType source = operand.type();
+        if (source.equals(target)) {
+            return operand;
+        }
+        if (operand instanceof Expression.Constant constant
+                && (constant.value() == null || source.equals(SqlType.UNKNOWN))) {
+            return constant.value() instanceof String text
+                    ? createCast(parseLiteral(text, target.withoutModifiers()), target, context)
+                    : new Expression.Constant(null, target);
+        }
+        if (target.precision() < 0
+                && Objects.requireNonNull(findRule(source, target)).converter() == CastRules.IDENTITY) {
+            return Intrinsics.createRelabeling(operand, target);
+        }
+        Expression call = createCall(operand, target, context);
+        return operand instanceof Expression.Constant
+                        && Expressions.foldConstants(call) instanceof Expression.Constant folded
+                ? folded
+                : call;
+    }
+
+    private static Expression createCall(Expression operand, SqlType target, CastContext context) {
+        boolean needsZone = (operand.type().kind() == TypeKind.TIMESTAMPTZ) != (target.kind() == TypeKind.TIMESTAMPTZ);
+        return new Expression.Call(
+                context == CastContext.EXPLICIT ? EXPLICIT_CAST : ASSIGNMENT_CAST,
+                needsZone ? List.of(operand, Intrinsics.TIME_ZONE) : List.of(operand),
+                target);
+    }
+
+    /** Parses a literal now, unless it depends on the statement's time or time zone, because plans are cached. */
+    private static Expression parseLiteral(String text, SqlType type) {
+        if (TypeCategory.getCategory(type) == TypeCategory.DATE_TIME) {
+            String keyword = Ascii.toLowerCase(text.strip());
+            if (keyword.equals("now")) {
+                return createCast(Intrinsics.NOW, type, CastContext.EXPLICIT);
+            }
+            Integer dayCount = RELATIVE_DAYS.get(keyword);
+            if (dayCount != null && type.kind() != TypeKind.TIME) {
+                Expression today = createCast(Intrinsics.NOW, SqlType.DATE, CastContext.EXPLICIT);
+                return createCast(
+                        Functions.BUILT_IN.resolveOperator(
+                                "+", today, new Expression.Constant((long) dayCount, SqlType.INT4)),
+                        type,
+                        CastContext.EXPLICIT);
+            }
+        }
+        Object value = ValueFormats.parseText(text, type, ZoneOffset.UTC);
+        if (type.kind() == TypeKind.TIMESTAMPTZ
+                && !value.equals(ValueFormats.parseText(text, type, ZoneOffset.ofHours(1)))) {
+            return createCall(new Expression.Constant(text, SqlType.TEXT), type, CastContext.EXPLICIT);
+        }
+        return new Expression.Constant(value, type);
+    }
+
+    static Evaluator compileCast(Expression.Call call, Evaluator[] arguments) {
+        SqlType target = call.type();
+        Converter converter = Objects.requireNonNull(
+                        findRule(call.arguments().getFirst().type(), target))
+                .converter();
+        SqlType elementType = target.toElementType();
+        boolean truncates = call.function().equals(EXPLICIT_CAST);
+        Converter scalarLimiter = (value, _) -> TypeModifiers.applyModifiers(value, elementType, truncates);
+        Converter limiter = target.isArray() ? mapElements(scalarLimiter) : scalarLimiter;
+        return (row, context) -> {
+            Object value = arguments[0].evaluate(row, context);
+            if (value == null) {
+                return null;
+            }
+            ZoneId zone = arguments.length > 1 && arguments[1].evaluate(row, context) instanceof String name
+                    ? TimeZones.getZone(name)
+                    : ZoneOffset.UTC;
+            Object converted = converter.convertValue(value, zone);
+            return converted == null || target.precision() < 0 ? converted : limiter.convertValue(converted, zone);
+        };
+    }
+
+    private static @Nullable Rule findRule(SqlType source, SqlType target) {
+        TypeCategory sourceCategory = TypeCategory.getCategory(source);
+        if (target.isArray() && sourceCategory == TypeCategory.ARRAY) {
+            Rule rule = findRule(getElementType(source), target.toElementType());
+            return rule == null || rule.converter() == CastRules.IDENTITY
+                    ? rule
+                    : new Rule(rule.context(), mapElements(rule.converter()));
+        }
+        Rule rule = source.isArray() || target.isArray() ? null : CastRules.findRule(source.kind(), target.kind());
+        if (rule != null) {
+            return rule;
+        }
+        SqlType plainTarget = target.withoutModifiers();
+        if (sourceCategory == TypeCategory.UNKNOWN || sourceCategory == TypeCategory.STRING) {
+            return new Rule(
+                    sourceCategory == TypeCategory.UNKNOWN ? CastContext.IMPLICIT : CastContext.EXPLICIT,
+                    (value, zone) -> ValueFormats.parseText((String) value, plainTarget, zone));
+        }
+        if (TypeCategory.getCategory(target) == TypeCategory.STRING) {
+            return new Rule(
+                    CastContext.ASSIGNMENT,
+                    (value, zone) ->
+                            ValueFormats.parseText(ValueFormats.formatText(value, source, zone), plainTarget, zone));
+        }
+        return null;
+    }
+
+    private static Converter mapElements(Converter converter) {
+        return (array, zone) -> Row.of(Arrays.stream(((Row) array).getValues())
+                .map(element -> element == null ? null : converter.convertValue(element, zone))
+                .toArray());
+    }
+}

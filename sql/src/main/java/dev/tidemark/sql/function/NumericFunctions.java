@@ -1,0 +1,159 @@
+package dev.tidemark.sql.function;
+
+import ch.obermuhlner.math.big.BigDecimalMath;
+import dev.tidemark.sql.value.Numerics;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Arithmetic and mathematical functions on {@code numeric}, with PostgreSQL's result scales. */
+final class NumericFunctions {
+    private static final int GUARD_DIGITS = 10;
+    /** The largest decimal exponent of a result of {@code exp} or an inexact {@code power}, which bounds their running time. */
+    private static final int MAX_INEXACT_EXPONENT = 2606;
+
+    private static final int MIN_INEXACT_EXPONENT = -1002;
+    private static final int MAX_INTEGER_POWER = 999_999_999;
+    private static final double LN_10 = StrictMath.log(10);
+
+    private NumericFunctions() {}
+
+    static void defineAll(FunctionRegistry registry) {
+        defineBinary(registry, "+", (left, right) -> Numerics.normalize(left.add(right)));
+        defineBinary(registry, "-", (left, right) -> Numerics.normalize(left.subtract(right)));
+        defineBinary(registry, "*", (left, right) -> Numerics.normalize(left.multiply(right)));
+        defineBinary(registry, "/", Numerics::divide);
+        defineBinary(registry, "div", NumericFunctions::divideToInteger);
+        defineBinary(
+                registry,
+                "% mod",
+                (left, right) -> left.subtract(divideToInteger(left, right).multiply(right)));
+        defineBinary(registry, "power pow ^", NumericFunctions::raiseToPower);
+        defineBinary(registry, "log", NumericFunctions::computeLogarithm);
+        defineUnary(registry, "+", value -> value);
+        defineUnary(registry, "-", BigDecimal::negate);
+        defineUnary(registry, "abs @", BigDecimal::abs);
+        defineUnary(registry, "sign", value -> BigDecimal.valueOf(value.signum()));
+        defineUnary(registry, "ceil ceiling", value -> value.setScale(0, RoundingMode.CEILING));
+        defineUnary(registry, "floor", value -> value.setScale(0, RoundingMode.FLOOR));
+        defineUnary(registry, "trim_scale", value -> Numerics.normalize(value.stripTrailingZeros()));
+        defineUnary(registry, "sqrt", NumericFunctions::computeSquareRoot);
+        defineUnary(registry, "exp", NumericFunctions::computeExponential);
+        defineUnary(registry, "ln", NumericFunctions::computeNaturalLogarithm);
+        defineUnary(registry, "log log10", value -> computeLogarithm(BigDecimal.TEN, value));
+        registry.define("scale(numeric):int4", (BigDecimal value) -> (long) value.scale());
+        Map.of("round", RoundingMode.HALF_UP, "trunc", RoundingMode.DOWN).forEach((name, mode) -> {
+            defineUnary(registry, name, value -> value.setScale(0, mode));
+            registry.define(
+                    name + "(numeric,int4):numeric",
+                    (BigDecimal value, Long scale) -> Numerics.round(value, scale, mode));
+        });
+    }
+
+    private static void defineUnary(FunctionRegistry registry, String names, UnaryOperator<BigDecimal> operator) {
+        registry.define(names + "(numeric):numeric", (BigDecimal value) -> operator.apply(value));
+    }
+
+    private static void defineBinary(FunctionRegistry registry, String names, BinaryOperator<BigDecimal> operator) {
+        registry.define(
+                names + "(numeric,numeric):numeric",
+                (BigDecimal left, BigDecimal right) -> operator.apply(left, right));
+    }
+
+    private static BigDecimal divideToInteger(BigDecimal dividend, BigDecimal divisor) {
+        return Numerics.normalize(dividend.divide(Numerics.checkDivisor(divisor), 0, RoundingMode.DOWN));
+    }
+
+    private static BigDecimal computeSquareRoot(BigDecimal value) {
+        MathDomains.checkSquareRoot(value.signum() < 0);
+        int exponent = 2 * Numerics.getWeight(value) + 1;
+        return computeRounded(exponent, Numerics.selectScale(exponent, value, value), value::sqrt);
+    }
+
+    private static BigDecimal computeExponential(BigDecimal value) {
+        return computePower(value.doubleValue() / LN_10, value, value, context -> BigDecimalMath.exp(value, context));
+    }
+
+    private static BigDecimal computeNaturalLogarithm(BigDecimal value) {
+        int exponent = estimateLogarithmExponent(value);
+        return computeRounded(
+                exponent, Numerics.selectScale(exponent, value, value), context -> BigDecimalMath.log(value, context));
+    }
+
+    private static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
+        int exponent = -estimateLogarithmExponent(base) + estimateLogarithmExponent(value);
+        return computeRounded(
+                exponent,
+                Numerics.selectScale(exponent, base, value),
+                context -> BigDecimalMath.log(value, context)
+                        .divide(Numerics.checkDivisor(BigDecimalMath.log(base, context)), context));
+    }
+
+    private static BigDecimal raiseToPower(BigDecimal base, BigDecimal exponent) {
+        boolean isInteger = exponent.stripTrailingZeros().scale() <= 0;
+        MathDomains.checkPower(base.signum() == 0 && exponent.signum() < 0, base.signum() < 0 && !isInteger);
+        if (base.signum() == 0) {
+            return (exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO)
+                    .setScale(isInteger ? Numerics.selectScale(0, base, exponent) : Numerics.MIN_SIGNIFICANT_DIGITS);
+        }
+        double resultExponent = estimateLog10(base.abs()) * exponent.doubleValue();
+        if (isInteger
+                && Math.abs(exponent.doubleValue()) <= MAX_INTEGER_POWER
+                && resultExponent > MIN_INEXACT_EXPONENT
+                && resultExponent < Numerics.MAX_INTEGER_DIGITS) {
+            return computeRounded(
+                    (int) resultExponent,
+                    Numerics.selectScale((int) resultExponent, base, exponent),
+                    context -> base.pow(exponent.intValue(), context));
+        }
+        BigDecimal magnitude = computePower(
+                resultExponent,
+                base,
+                exponent,
+                context -> BigDecimalMath.exp(
+                        BigDecimalMath.log(base.abs(), context).multiply(exponent, context), context));
+        return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? magnitude.negate() : magnitude;
+    }
+
+    private static BigDecimal computePower(
+            double resultExponent, BigDecimal left, BigDecimal right, Function<MathContext, BigDecimal> computation) {
+        if (resultExponent > MAX_INEXACT_EXPONENT) {
+            throw Numerics.createOverflow();
+        }
+        int exponent = (int) Math.max(resultExponent, MIN_INEXACT_EXPONENT);
+        return computeRounded(
+                exponent,
+                Numerics.selectScale(exponent, left, right),
+                exponent == MIN_INEXACT_EXPONENT ? _ -> BigDecimal.ZERO : computation);
+    }
+
+    /** Runs {@code computation} with enough digits for a result of about the decimal {@code exponent}, and rounds it to {@code scale}. */
+    private static BigDecimal computeRounded(int exponent, int scale, Function<MathContext, BigDecimal> computation) {
+        return Numerics.round(
+                computation.apply(new MathContext(Math.max(0, exponent + scale) + GUARD_DIGITS)),
+                scale,
+                RoundingMode.HALF_UP);
+    }
+
+    /** Returns the decimal exponent of the natural logarithm of {@code value}, as PostgreSQL estimates it. */
+    private static int estimateLogarithmExponent(BigDecimal value) {
+        MathDomains.checkLogarithm(value.signum());
+        BigDecimal distance = value.subtract(BigDecimal.ONE);
+        return Math.abs(distance.doubleValue()) <= 0.1
+                ? Numerics.getExponent(distance)
+                : (int) StrictMath.log10(Math.abs(estimateLog10(value) * LN_10));
+    }
+
+    private static double estimateLog10(BigDecimal value) {
+        BigDecimal distance = value.subtract(BigDecimal.ONE);
+        if (Numerics.getExponent(distance) < -1) {
+            return StrictMath.log1p(distance.doubleValue()) / LN_10;
+        }
+        int exponent = Numerics.getExponent(value);
+        return exponent + StrictMath.log10(value.scaleByPowerOfTen(-exponent).doubleValue());
+    }
+}

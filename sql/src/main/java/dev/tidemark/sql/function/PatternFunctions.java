@@ -1,0 +1,174 @@
+package dev.tidemark.sql.function;
+
+import com.google.re2j.Matcher;
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.value.Texts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The operators and functions that match text against LIKE patterns and regular expressions. */
+final class PatternFunctions {
+    private static final Map<String, BiPredicate<String, String>> MATCH_OPERATORS = Map.of(
+            "~~", LikePatterns::matchesPattern,
+            "~~*",
+                    (text, pattern) -> LikePatterns.matchesPattern(
+                            StringFunctions.convertToLowerCase(text), StringFunctions.convertToLowerCase(pattern)),
+            "~",
+                    (text, pattern) ->
+                            RegularExpressions.createMatcher(text, pattern, "").find(),
+            "~*",
+                    (text, pattern) ->
+                            RegularExpressions.createMatcher(text, pattern, "i").find());
+
+    private PatternFunctions() {}
+
+    static boolean isMatchOperator(String name) {
+        return MATCH_OPERATORS.containsKey(name.startsWith("!") ? name.substring(1) : name);
+    }
+
+    static void defineAll(FunctionRegistry registry) {
+        MATCH_OPERATORS.forEach((name, test) -> {
+            defineMatchOperator(registry, name, test);
+            defineMatchOperator(registry, "!" + name, test.negate());
+        });
+        List<String> optionalText = List.of("text");
+        registry.define("like_escape(text,text):text", LikePatterns::replaceEscape);
+        registry.defineWithOptional(
+                "similar_to_escape(text%s):text",
+                optionalText,
+                arguments -> LikePatterns.translateSimilar(arguments.getText(0), arguments.getOrDefault(1, "\\")));
+        registry.defineWithOptional(
+                "regexp_like(text,text%s):bool",
+                optionalText,
+                arguments -> RegularExpressions.createMatcher(
+                                arguments.getText(0), arguments.getText(1), arguments.getOrDefault(2, ""))
+                        .find());
+        registry.defineWithOptional(
+                "regexp_match(text,text%s):_text",
+                optionalText,
+                arguments ->
+                        findMatches(arguments.getText(0), arguments.getText(1), arguments.getOrDefault(2, "")).stream()
+                                .findFirst()
+                                .orElse(null));
+        registry.defineWithOptional(
+                "regexp_split_to_array(text,text%s):_text",
+                optionalText,
+                arguments -> splitText(arguments.getText(0), arguments.getText(1), arguments.getOrDefault(2, "")));
+        registry.defineWithOptional(
+                "regexp_replace(text,text,text%s):text",
+                optionalText,
+                arguments -> replaceMatches(
+                        arguments.getText(0),
+                        arguments.getText(1),
+                        arguments.getText(2),
+                        arguments.getOrDefault(3, "")));
+        registry.define("regexp_count(text,text):int4", (String text, String pattern) ->
+                (long) findMatches(text, pattern, "g").size());
+        registry.define(
+                "substring(text,text):text",
+                (String text, String pattern) -> findMatches(text, pattern, "").stream()
+                        .findFirst()
+                        .map(groups -> groups.get(0))
+                        .orElse(null));
+        registry.define("regexp_substr(text,text):text", (String text, String pattern) -> {
+            Matcher matcher = RegularExpressions.createMatcher(text, pattern, "");
+            return matcher.find() ? matcher.group() : null;
+        });
+    }
+
+    private static void defineMatchOperator(FunctionRegistry registry, String name, BiPredicate<String, String> test) {
+        registry.define(name + "(text,text):bool", (String text, String pattern) -> test.test(text, pattern));
+        registry.defineVariadic(
+                name + "(bpchar,text):bool",
+                arguments -> test.test(Objects.requireNonNull(arguments.formatText(0)), arguments.getText(1)));
+        registry.defineNullable(
+                "$any" + name + "(text,_text):bool", arguments -> quantifyMatches(arguments, test, true));
+        registry.defineNullable(
+                "$all" + name + "(text,_text):bool", arguments -> quantifyMatches(arguments, test, false));
+    }
+
+    /** {@code absorbing} is the result of one test that decides the whole: true for ANY, false for ALL. */
+    private static @Nullable Boolean quantifyMatches(
+            Arguments arguments, BiPredicate<String, String> test, boolean absorbing) {
+        if (!(arguments.getNullable(1) instanceof Row patterns)) {
+            return null;
+        }
+        boolean hasNull = false;
+        for (Object element : patterns.getValues()) {
+            if (!(arguments.getNullable(0) instanceof String text && element instanceof String pattern)) {
+                hasNull = true;
+            } else if (test.test(text, pattern) == absorbing) {
+                return absorbing;
+            }
+        }
+        return hasNull ? null : !absorbing;
+    }
+
+    /** Returns the groups of the first match, or of every match with flag {@code g}. A pattern without groups counts as one group. */
+    static List<Row> findMatches(String text, String pattern, String flags) {
+        Matcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
+        List<Row> matches = new ArrayList<>();
+        while ((matches.isEmpty() || flags.contains("g")) && findNext(matcher, text)) {
+            matches.add(Row.of(IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
+                    .mapToObj(matcher::group)
+                    .toArray()));
+        }
+        return matches;
+    }
+
+    /** Ignores an empty match at either end of {@code text} or directly after another match. */
+    static Row splitText(String text, String pattern, String flags) {
+        Matcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
+        List<String> parts = new ArrayList<>();
+        int start = 0;
+        while (findNext(matcher, text)) {
+            if (matcher.end() > start && matcher.start() < text.length()) {
+                parts.add(text.substring(start, matcher.start()));
+                start = matcher.end();
+            }
+        }
+        parts.add(text.substring(start));
+        return Row.of(parts.toArray());
+    }
+
+    /** After an empty match, the matcher advances by one UTF-16 unit, so a match within a surrogate pair is skipped. */
+    private static boolean findNext(Matcher matcher, String text) {
+        while (matcher.find()) {
+            if (matcher.start() == text.length() || !Character.isLowSurrogate(text.charAt(matcher.start()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static String replaceMatches(String text, String pattern, String replacement, String flags) {
+        Matcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
+        StringBuilder result = new StringBuilder();
+        int start = 0;
+        for (boolean continues = true; continues && findNext(matcher, text); continues = flags.contains("g")) {
+            appendReplacement(result.append(text, start, matcher.start()), replacement, matcher);
+            start = matcher.end();
+        }
+        return result.append(text, start, text.length()).toString();
+    }
+
+    private static void appendReplacement(StringBuilder result, String replacement, Matcher matcher) {
+        for (int index = 0; index < replacement.length(); index++) {
+            char symbol = replacement.charAt(index);
+            int escapeIndex = symbol == '\\' && index + 1 < replacement.length()
+                    ? "&123456789\\".indexOf(replacement.charAt(index + 1))
+                    : -1;
+            if (escapeIndex < 0 || replacement.charAt(++index) == '\\') {
+                result.append(symbol);
+            } else if (escapeIndex <= matcher.groupCount()) {
+                result.append(Objects.requireNonNullElse(matcher.group(escapeIndex), ""));
+            }
+            Texts.checkLength(result.length());
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.tidemark.sql.function;
+
+import com.google.common.base.Ascii;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.value.TypeNames;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that resolve to other expressions instead of to an overload. */
+final class SpecialForms {
+    private static final SqlType NAME = SqlType.of(TypeKind.NAME);
+    private static final Set<String> CAST_FUNCTION_NAMES =
+            Set.of("bool", "int2", "int4", "int8", "float4", "float8", "text", "date", "timestamptz");
+
+    private SpecialForms() {}
+
+    /** Returns null if the call is not a special form. */
+    static @Nullable Expression resolveCall(
+            Functions functions, Catalog catalog, String name, List<Expression> arguments) {
+        if (arguments.isEmpty()) {
+            return resolveNullary(name);
+        }
+        Expression first = arguments.getFirst();
+        return switch (name) {
+            case "greatest", "least" -> {
+                SqlType type = Functions.findCommonType(
+                        Ascii.toUpperCase(name),
+                        arguments.stream().map(Expression::type).toList());
+                List<Expression> operands = arguments.stream()
+                        .map(argument -> functions.coerceOperand(argument, type))
+                        .toList();
+                yield functions.resolveFunction(
+                        "$" + name, List.of(new Expression.Tuple(operands, type.toArrayType())));
+            }
+            case "nullif" -> arguments.size() == 2 ? resolveNullIf(functions, first, arguments.getLast()) : null;
+            case "current_setting" -> resolveSetting(functions, arguments);
+            default -> arguments.size() == 1 ? resolveUnary(functions, catalog, name, first) : null;
+        };
+    }
+
+    private static @Nullable Expression resolveNullary(String name) {
+        return switch (name) {
+            case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp", "clock_timestamp" ->
+                Intrinsics.NOW;
+            case "localtimestamp" -> Casts.createCast(Intrinsics.NOW, SqlType.TIMESTAMP, CastContext.EXPLICIT);
+            case "localtime" -> Casts.createCast(Intrinsics.NOW, SqlType.of(TypeKind.TIME), CastContext.EXPLICIT);
+            case "current_date" -> Casts.createCast(Intrinsics.NOW, SqlType.DATE, CastContext.EXPLICIT);
+            case "current_user", "session_user", "current_role", "user" ->
+                Intrinsics.createRelabeling(Intrinsics.createSetting("session_authorization"), NAME);
+            case "pg_backend_pid" ->
+                Casts.createCast(Intrinsics.createSetting("tidemark.backend_pid"), SqlType.INT4, CastContext.EXPLICIT);
+            default -> null;
+        };
+    }
+
+    private static @Nullable Expression resolveUnary(
+            Functions functions, Catalog catalog, String name, Expression argument) {
+        return switch (name) {
+            case "pg_typeof" ->
+                new Expression.Constant(ObjectIdentifiers.describeType(argument.type()), SqlType.of(TypeKind.REGTYPE));
+            case "to_regclass", "to_regtype", "to_regnamespace" ->
+                ObjectIdentifiers.createLookUp(
+                        functions.coerceOperand(argument, SqlType.TEXT),
+                        TypeNames.resolveType(name.substring("to_".length()), List.of())
+                                .kind(),
+                        catalog,
+                        false);
+            default ->
+                CAST_FUNCTION_NAMES.contains(name)
+                        ? functions.castExpression(
+                                argument, TypeNames.resolveType(name, List.of()), CastContext.EXPLICIT)
+                        : null;
+        };
+    }
+
+    /** The result has the type that the first operand has in the comparison. */
+    private static Expression resolveNullIf(Functions functions, Expression value, Expression excluded) {
+        Expression.Comparison test =
+                (Expression.Comparison) functions.resolveComparison(ComparisonOperator.EQUAL, value, excluded);
+        SqlType commonType = Functions.findCommonType("NULLIF", List.of(value.type(), excluded.type()));
+        boolean keepsType = TypeCategory.getCategory(value.type()) == TypeCategory.DATE_TIME;
+        Expression result = keepsType
+                ? value
+                : commonType.equals(SqlType.JSONB) ? functions.coerceOperand(value, commonType) : test.left();
+        // Passing the operands once keeps the size of nested calls linear.
+        if (result == test.left()) {
+            return new Expression.Call(SystemFunctions.NULL_IF, List.of(test.left(), test.right()), result.type());
+        }
+        return new Expression.Case(List.of(test), List.of(new Expression.Constant(null, result.type())), result);
+    }
+
+    private static @Nullable Expression resolveSetting(Functions functions, List<Expression> arguments) {
+        if (arguments.size() > 2) {
+            return null;
+        }
+        if (!(functions.coerceOperand(arguments.getFirst(), SqlType.TEXT)
+                instanceof Expression.Constant(String name, SqlType _))) {
+            throw SqlException.createUnsupported("current_setting with a name that is not a literal");
+        }
+        Expression isOptional = arguments.size() == 2
+                ? functions.coerceOperand(arguments.getLast(), SqlType.BOOLEAN)
+                : Expressions.FALSE;
+        Expression failure = new Expression.Raise(
+                SqlError.of(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\""),
+                null,
+                SqlType.TEXT);
+        Expression fallback =
+                new Expression.Case(List.of(isOptional), List.of(new Expression.Constant(null, SqlType.TEXT)), failure);
+        return new Expression.Coalesce(List.of(Intrinsics.createSetting(name), fallback), SqlType.TEXT);
+    }
+}

@@ -1,0 +1,268 @@
+package dev.tidemark.sql.function;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.value.Texts;
+import dev.tidemark.sql.value.ValueErrors;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The functions on text. Positions are 1-based and count code points. */
+final class StringFunctions {
+    private static final Pattern FORMAT_SPECIFIER = Pattern.compile("%(?:(\\d{1,4})\\$)?(-?)(\\d{0,6})(.?)");
+
+    private StringFunctions() {}
+
+    static void defineAll(FunctionRegistry registry) {
+        registry.define("||(text,text):text", (String left, String right) -> {
+            Texts.checkLength((long) left.length() + right.length());
+            return left.concat(right);
+        });
+        registry.define(
+                "length char_length character_length(text):int4", (String text) -> (long) Texts.countCharacters(text));
+        registry.define("octet_length(text):int4", (String text) -> (long) Utf8.encodedLength(text));
+        registry.define("lower(text):text", StringFunctions::convertToLowerCase);
+        registry.define(
+                "upper(text):text",
+                (String text) -> collectCodePoints(text.codePoints().map(Character::toUpperCase)));
+        registry.define("initcap(text):text", StringFunctions::capitalizeWords);
+        registry.define(
+                "reverse(text):text",
+                (String text) -> new StringBuilder(text).reverse().toString());
+        registry.define("ascii(text):int4", (String text) -> text.isEmpty() ? 0L : text.codePointAt(0));
+        registry.define("chr(int4):text", StringFunctions::convertCodePoint);
+        registry.define("strpos position(text,text):int4", (String text, String part) -> {
+            int index = text.indexOf(part);
+            return index < 0 ? 0L : text.codePointCount(0, index) + 1L;
+        });
+        registry.define("starts_with ^@(text,text):bool", (String text, String prefix) -> text.startsWith(prefix));
+        registry.define("repeat(text,int4):text", (String text, Long count) -> {
+            Texts.checkLength(text.length() * count);
+            return text.repeat((int) Math.max(0, count));
+        });
+        registry.define(
+                "replace(text,text,text):text",
+                (String text, String from, String to) ->
+                        from.isEmpty() ? text : joinTexts(to, Splitter.on(from).splitToList(text)));
+        registry.define("translate(text,text,text):text", StringFunctions::translateCharacters);
+        registry.define("split_part(text,text,int4):text", StringFunctions::selectPart);
+        defineSlicing(registry);
+        defineFormatting(registry);
+    }
+
+    private static void defineSlicing(FunctionRegistry registry) {
+        registry.defineWithOptional(
+                "substr substring(text,int4%s):text",
+                List.of("int4"),
+                arguments -> Texts.sliceCharacters(
+                        arguments.getText(0), arguments.getLong(1) - 1, getSubstringEnd(arguments)));
+        registry.define(
+                "left(text,int4):text",
+                (String text, Long count) ->
+                        Texts.sliceCharacters(text, 0, count < 0 ? Texts.countCharacters(text) + count : count));
+        registry.define(
+                "right(text,int4):text",
+                (String text, Long count) -> Texts.sliceCharacters(
+                        text, count < 0 ? -count : Texts.countCharacters(text) - count, Long.MAX_VALUE));
+        registry.defineWithOptional(
+                "overlay(text,text,int4%s):text",
+                List.of("int4"), arguments -> {
+                    long start = checkSubstringLength(arguments.getLong(2) - 1);
+                    long length = arguments.getOrDefault(3, (long) Texts.countCharacters(arguments.getText(1)));
+                    return Texts.sliceCharacters(arguments.getText(0), 0, start)
+                            + arguments.getText(1)
+                            + Texts.sliceCharacters(arguments.getText(0), start + length, Long.MAX_VALUE);
+                });
+        List<String> optionalText = List.of("text");
+        registry.defineWithOptional(
+                "btrim trim(text%s):text", optionalText, arguments -> trimCharacters(arguments, true, true));
+        registry.defineWithOptional(
+                "ltrim(text%s):text", optionalText, arguments -> trimCharacters(arguments, true, false));
+        registry.defineWithOptional(
+                "rtrim(text%s):text", optionalText, arguments -> trimCharacters(arguments, false, true));
+        registry.defineWithOptional("lpad(text,int4%s):text", optionalText, arguments -> padText(arguments, true));
+        registry.defineWithOptional("rpad(text,int4%s):text", optionalText, arguments -> padText(arguments, false));
+    }
+
+    private static void defineFormatting(FunctionRegistry registry) {
+        registry.defineNullable("concat(any...,$zone):text", arguments -> joinArguments("", arguments, 0));
+        registry.defineNullable(
+                "concat_ws(text,any...,$zone):text",
+                arguments -> arguments.getNullable(0) instanceof String separator
+                        ? joinArguments(separator, arguments, 1)
+                        : null);
+        registry.defineNullable("format(text,$zone):text", StringFunctions::formatArguments);
+        registry.defineNullable("format(text,any...,$zone):text", StringFunctions::formatArguments);
+        registry.define("quote_ident(text):text", Texts::quoteIdentifier);
+        registry.defineVariadic("quote_literal(any,$zone):text", arguments -> quoteNullable(arguments.formatText(0)));
+        registry.defineNullable("quote_nullable(any,$zone):text", arguments -> quoteNullable(arguments.formatText(0)));
+    }
+
+    /** Maps each code point by itself, as the C.UTF-8 locale does. */
+    static String convertToLowerCase(String text) {
+        return CharMatcher.ascii().matchesAllOf(text)
+                ? Ascii.toLowerCase(text)
+                : collectCodePoints(text.codePoints().map(Character::toLowerCase));
+    }
+
+    static String joinTexts(String separator, List<String> parts) {
+        Texts.checkLength(parts.stream()
+                .mapToLong(part -> (long) part.length() + separator.length())
+                .sum());
+        return String.join(separator, parts);
+    }
+
+    /** Returns the 0-based exclusive end of {@code substring(value, start[, length])}. */
+    static long getSubstringEnd(Arguments arguments) {
+        return arguments.getCount() > 2
+                ? arguments.getLong(1) - 1 + checkSubstringLength(arguments.getLong(2))
+                : Long.MAX_VALUE;
+    }
+
+    private static long checkSubstringLength(long length) {
+        if (length < 0) {
+            throw new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
+        }
+        return length;
+    }
+
+    private static String collectCodePoints(IntStream codePoints) {
+        int[] array = codePoints.toArray();
+        return new String(array, 0, array.length);
+    }
+
+    private static String capitalizeWords(String text) {
+        int[] codePoints = text.codePoints().toArray();
+        return collectCodePoints(IntStream.range(0, codePoints.length)
+                .map(index -> index > 0 && Character.isLetterOrDigit(codePoints[index - 1])
+                        ? Character.toLowerCase(codePoints[index])
+                        : Character.toUpperCase(codePoints[index])));
+    }
+
+    private static String convertCodePoint(Long codePoint) {
+        if (codePoint < 0) {
+            throw ValueErrors.createInvalidArgument("character number must be positive");
+        }
+        if (codePoint == 0
+                || codePoint > Character.MAX_CODE_POINT
+                || Character.getType(codePoint.intValue()) == Character.SURROGATE) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "requested character not valid for encoding: " + codePoint);
+        }
+        return Character.toString(codePoint.intValue());
+    }
+
+    private static String translateCharacters(String text, String from, String to) {
+        int[] sources = from.codePoints().toArray();
+        int[] targets = to.codePoints().toArray();
+        Map<Integer, Integer> replacements = new HashMap<>();
+        for (int index = 0; index < sources.length; index++) {
+            replacements.putIfAbsent(sources[index], index < targets.length ? targets[index] : -1);
+        }
+        return collectCodePoints(text.codePoints()
+                .map(codePoint -> replacements.getOrDefault(codePoint, codePoint))
+                .filter(codePoint -> codePoint >= 0));
+    }
+
+    private static String selectPart(String text, String delimiter, Long position) {
+        if (position == 0) {
+            throw ValueErrors.createInvalidArgument("field position must not be zero");
+        }
+        List<String> parts =
+                delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
+        long index = position > 0 ? position - 1 : parts.size() + position;
+        return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+    }
+
+    private static String trimCharacters(Arguments arguments, boolean trimsStart, boolean trimsEnd) {
+        String text = arguments.getText(0);
+        String characters = arguments.getOrDefault(1, " ");
+        int start = 0;
+        int end = text.length();
+        while (trimsStart && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
+            start = text.offsetByCodePoints(start, 1);
+        }
+        while (trimsEnd && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+            end = text.offsetByCodePoints(end, -1);
+        }
+        return text.substring(start, end);
+    }
+
+    private static String padText(Arguments arguments, boolean padsStart) {
+        long length = arguments.getLong(1);
+        Texts.checkLength(length);
+        String text = Texts.sliceCharacters(arguments.getText(0), 0, length);
+        String fill = arguments.getOrDefault(2, " ");
+        int missingCount = (int) Math.max(0, length - Texts.countCharacters(text));
+        String padding = fill.isEmpty()
+                ? ""
+                : Texts.sliceCharacters(
+                        fill.repeat(Math.ceilDiv(missingCount, Texts.countCharacters(fill))), 0, missingCount);
+        return padsStart ? padding + text : text + padding;
+    }
+
+    private static String joinArguments(String separator, Arguments arguments, int firstIndex) {
+        return joinTexts(
+                separator,
+                IntStream.range(firstIndex, arguments.getCount() - 1)
+                        .mapToObj(arguments::formatText)
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
+    private static String quoteNullable(@Nullable String text) {
+        return text == null ? "NULL" : Texts.quoteLiteral(text);
+    }
+
+    private static @Nullable String formatArguments(Arguments arguments) {
+        if (!(arguments.getNullable(0) instanceof String template)) {
+            return null;
+        }
+        StringBuilder result = new StringBuilder();
+        Matcher specifier = FORMAT_SPECIFIER.matcher(template);
+        int argumentIndex = 0;
+        while (specifier.find()) {
+            String text = "%";
+            if (!specifier.group().equals("%%")) {
+                argumentIndex = specifier.group(1) == null ? argumentIndex + 1 : Integer.parseInt(specifier.group(1));
+                text = formatArgument(arguments, argumentIndex, specifier.group(4));
+            }
+            String padding =
+                    " ".repeat(Math.max(0, Integer.parseInt("0" + specifier.group(3)) - Texts.countCharacters(text)));
+            specifier.appendReplacement(
+                    result, Matcher.quoteReplacement(specifier.group(2).isEmpty() ? padding + text : text + padding));
+            Texts.checkLength(result.length());
+        }
+        return specifier.appendTail(result).toString();
+    }
+
+    private static String formatArgument(Arguments arguments, int index, String conversion) {
+        if (index < 1 || index >= arguments.getCount() - 1) {
+            throw ValueErrors.createInvalidArgument("too few arguments for format()");
+        }
+        String text = arguments.formatText(index);
+        return switch (conversion) {
+            case "s" -> Objects.requireNonNullElse(text, "");
+            case "L" -> quoteNullable(text);
+            case "I" -> {
+                if (text == null) {
+                    throw new SqlException(
+                            SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+                }
+                yield Texts.quoteIdentifier(text);
+            }
+            default ->
+                throw ValueErrors.createInvalidArgument("unrecognized format() type specifier \"" + conversion + "\"");
+        };
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tidemark.sql.function;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Values;
+import dev.tidemark.sql.value.TypeNames;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The conditional functions, and those that describe the server. */
+final class SystemFunctions {
+    static final String NULL_IF = "$nullif(any,any)";
+
+    private SystemFunctions() {}
+
+    static void defineAll(FunctionRegistry registry) {
+        registry.define("$greatest(anyarray):anyelement", (Row operands) -> selectExtreme(operands, 1));
+        registry.define("$least(anyarray):anyelement", (Row operands) -> selectExtreme(operands, -1));
+        registry.defineNullable(
+                NULL_IF + ":any",
+                arguments -> Values.compare(arguments.getNullable(0), arguments.getNullable(1)) == 0
+                        ? null
+                        : arguments.getNullable(0));
+        registry.defineNullable("num_nulls(any...):int4", SystemFunctions::countNulls);
+        registry.defineNullable("num_nonnulls(any...):int4", arguments -> arguments.getCount() - countNulls(arguments));
+        registry.defineConstant("version():text", "PostgreSQL 18.0 (Tidemark), 64-bit");
+        registry.defineConstant("current_database current_catalog():name", "tidemark");
+        registry.defineConstant("current_schema():name", "public");
+        registry.define(
+                "current_schemas(bool):_name",
+                (Boolean includesImplicit) ->
+                        includesImplicit ? Row.of(ObjectIds.SEARCH_PATH.toArray()) : Row.of("public"));
+        registry.defineConstant("pg_is_in_recovery():bool", false);
+        // Connection pools call this on reset. No advisory lock can be held, so there is none to release.
+        registry.defineConstant("pg_advisory_unlock_all():void", "");
+        registry.defineNullable("format_type(oid,int4):text", arguments -> {
+            if (!(arguments.getNullable(0) instanceof Long oid)) {
+                return null;
+            }
+            SqlType type = TypeNames.findType(oid.intValue());
+            return type == null
+                    ? (oid == 0 ? "-" : "???")
+                    : TypeNames.formatType(
+                            type, arguments.getNullable(1) instanceof Long modifier ? modifier.intValue() : -1);
+        });
+        ObjectIdentifiers.defineAll(registry);
+    }
+
+    /** Returns the first greatest value for a {@code direction} of 1, or the first least for -1, ignoring NULLs. */
+    private static @Nullable Object selectExtreme(Row operands, int direction) {
+        Object extreme = null;
+        for (Object value : operands.getValues()) {
+            if (value != null && (extreme == null || Values.compare(value, extreme) * direction > 0)) {
+                extreme = value;
+            }
+        }
+        return extreme;
+    }
+
+    private static long countNulls(Arguments arguments) {
+        return IntStream.range(0, arguments.getCount())
+                .filter(index -> arguments.getNullable(index) == null)
+                .count();
+    }
+}
