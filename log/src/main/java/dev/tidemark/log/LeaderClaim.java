@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param leadingTerm the term in which the responding replica has started leading, or 0 if it does not lead
  * @param leader the leader that the responding replica knows of
  */
-record LeaderClaim(long leadingTerm, @Nullable NodeAddress leader) {
-    static final Endpoint<Empty, LeaderClaim> ENDPOINT =
+public record LeaderClaim(long leadingTerm, @Nullable NodeAddress leader) {
+    public static final Endpoint<Empty, LeaderClaim> ENDPOINT =
             Endpoint.of("log.findLeader", Lane.CONTROL, Empty.class, LeaderClaim.class);
 }

@@ -1,0 +1,34 @@
+package dev.tidemark.log;
+
+import com.google.common.base.Preconditions;
+import dev.tidemark.transport.NodeAddress;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The configuration of one log replica.
+ *
+ * @param initialReplicas the members of a new cluster, and afterwards the addresses at which a restarted replica looks
+ *     for its peers. A replica that is not a member waits until {@link ReplicatedLog#changeReplicas} adds it.
+ * @param segmentBytes the size of one preallocated file
+ * @param snapshotIntervalSeconds the minimum time between snapshots, which are the points of truncation
+ */
+public record LogOptions(
+        Path directory, List<NodeAddress> initialReplicas, int segmentBytes, int snapshotIntervalSeconds) {
+    private static final int DEFAULT_SEGMENT_BYTES = 32 << 20;
+    private static final int DEFAULT_SNAPSHOT_INTERVAL_SECONDS = 2;
+
+    public LogOptions {
+        initialReplicas = initialReplicas.stream().distinct().toList();
+        Preconditions.checkArgument(!initialReplicas.isEmpty(), "initialReplicas is empty");
+        Preconditions.checkArgument(segmentBytes > 0, "segmentBytes is %s, expected a positive number", segmentBytes);
+        Preconditions.checkArgument(
+                snapshotIntervalSeconds > 0,
+                "snapshotIntervalSeconds is %s, expected a positive number",
+                snapshotIntervalSeconds);
+    }
+
+    public LogOptions(Path directory, List<NodeAddress> initialReplicas) {
+        this(directory, initialReplicas, DEFAULT_SEGMENT_BYTES, DEFAULT_SNAPSHOT_INTERVAL_SECONDS);
+    }
+}

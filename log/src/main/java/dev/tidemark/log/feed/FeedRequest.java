@@ -1,0 +1,16 @@
+package dev.tidemark.log.feed;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+
+/**
+ * A long poll for the accepted entries after {@code afterTimestamp}.
+ *
+ * @param nextIndex the Raft index from the previous response, which is valid on every replica, or 0 if unknown
+ * @param partitions the bytes of a {@link java.util.BitSet}
+ */
+record FeedRequest(long afterTimestamp, long nextIndex, Bytes partitions) {
+    static final Endpoint<FeedRequest, FeedResponse> ENDPOINT =
+            Endpoint.of("log.feed", Lane.REPLICATION, FeedRequest.class, FeedResponse.class);
+}

@@ -1,0 +1,147 @@
+package dev.tidemark.log.feed;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.store.SegmentLog;
+import dev.tidemark.log.store.Snapshot;
+import dev.tidemark.log.store.StoredEntry;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the long polls of cursors on one replica. Small cached reads are answered on the calling thread, which saves a
+ * thread hand-off between a commit and its delivery. Large reads and disk reads go to a pool.
+ */
+public final class FeedServer implements AutoCloseable {
+    private static final long POLL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long RECENT_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_INLINE_BYTES = 128 << 10;
+    private static final int MAX_RESPONSE_BYTES = 2 << 20;
+    private static final int MAX_POLL_COUNT = 4096;
+    /** The leader sends further cursors to the followers, which deliver one network hop later. */
+    private static final int MAX_LEADER_CURSOR_COUNT = 12;
+
+    private static final int READER_THREAD_COUNT = 4;
+
+    private final SegmentLog log;
+    private final NodeAddress localAddress;
+    private final Supplier<@Nullable NodeAddress> leader;
+    private final Semaphore pollPermits = new Semaphore(MAX_POLL_COUNT);
+    private final ExecutorService readers = Executors.newFixedThreadPool(
+            READER_THREAD_COUNT,
+            Thread.ofPlatform().name("log-feed-", 0).daemon().factory());
+    private final List<Poll> parkedPolls = new ArrayList<>();
+    private volatile AcceptedEntries acceptedEntries;
+    private volatile long lastPollNanos = System.nanoTime() - RECENT_POLL_NANOS;
+
+    private record Poll(FeedRequest request, long startNanos, CompletableFuture<FeedResponse> response) {}
+
+    public FeedServer(Transport transport, SegmentLog log, Supplier<@Nullable NodeAddress> leader) {
+        this.log = log;
+        this.localAddress = transport.getLocalAddress();
+        this.leader = leader;
+        acceptedEntries = new AcceptedEntries(log, 0, 0);
+        transport.register(FeedRequest.ENDPOINT, this::handleRequest);
+    }
+
+    /** Adds the next accepted entry. Only the state machine thread may call this. */
+    public void addEntry(StoredEntry entry, long lastTimestamp) {
+        acceptedEntries.addEntry(entry, lastTimestamp);
+    }
+
+    /** Notes that a snapshot was captured after the last added entry. Only the state machine thread may call this. */
+    public void markSnapshot() {
+        acceptedEntries.addSample();
+    }
+
+    /** Continues after {@code snapshot}. Only the state machine thread may call this. */
+    public void restoreSnapshot(Snapshot snapshot) {
+        acceptedEntries = new AcceptedEntries(log, snapshot.lastEntry().index(), snapshot.lastTimestamp());
+        releasePolls();
+    }
+
+    /** Answers the parked polls for which entries have been added. */
+    public void releasePolls() {
+        long lastTimestamp = acceptedEntries.getLastTimestamp();
+        List<Poll> polls = removePolls(poll -> poll.request().afterTimestamp() < lastTimestamp);
+        boolean isLeader = localAddress.equals(leader.get());
+        for (int index = 0; index < polls.size(); index++) {
+            servePoll(polls.get(index), false, isLeader && index >= MAX_LEADER_CURSOR_COUNT);
+        }
+    }
+
+    /** Answers the polls that have timed out. The owner calls this periodically. */
+    public void expirePolls() {
+        long nowNanos = System.nanoTime();
+        for (Poll poll : removePolls(parked -> nowNanos - parked.startNanos() > POLL_TIMEOUT_NANOS)) {
+            poll.response().complete(new FeedResponse(List.of(), 0, false, leader.get(), false));
+        }
+    }
+
+    public boolean hasRecentPolls() {
+        return System.nanoTime() - lastPollNanos < RECENT_POLL_NANOS;
+    }
+
+    @Override
+    public void close() {
+        readers.close();
+        removePolls(poll -> true).forEach(poll -> poll.response().completeExceptionally(createRefusal()));
+    }
+
+    private CompletableFuture<FeedResponse> handleRequest(FeedRequest request) {
+        if (readers.isShutdown() || !pollPermits.tryAcquire()) {
+            return CompletableFuture.failedFuture(createRefusal());
+        }
+        Poll poll = new Poll(request, System.nanoTime(), new CompletableFuture<>());
+        lastPollNanos = poll.startNanos();
+        poll.response().whenComplete((response, failure) -> pollPermits.release());
+        synchronized (parkedPolls) {
+            if (request.afterTimestamp() >= acceptedEntries.getLastTimestamp()) {
+                parkedPolls.add(poll);
+                return poll.response();
+            }
+        }
+        servePoll(poll, false, false);
+        return poll.response();
+    }
+
+    private void servePoll(Poll poll, boolean mayBlock, boolean isOverloaded) {
+        try {
+            switch (acceptedEntries.readEntries(
+                    poll.request(), mayBlock ? MAX_RESPONSE_BYTES : MAX_INLINE_BYTES, mayBlock)) {
+                case AcceptedEntries.Read.Found(List<LogEntry> entries, long nextIndex) ->
+                    poll.response().complete(new FeedResponse(entries, nextIndex, false, leader.get(), isOverloaded));
+                case AcceptedEntries.Read.Truncated() ->
+                    poll.response().complete(new FeedResponse(List.of(), 0, true, leader.get(), false));
+                case AcceptedEntries.Read.WouldBlock() -> readers.execute(() -> servePoll(poll, true, isOverloaded));
+            }
+        } catch (RuntimeException failure) {
+            poll.response().completeExceptionally(failure);
+        }
+    }
+
+    private List<Poll> removePolls(Predicate<Poll> filter) {
+        List<Poll> removed = new ArrayList<>();
+        synchronized (parkedPolls) {
+            parkedPolls.removeIf(poll -> filter.test(poll) && removed.add(poll));
+        }
+        return removed;
+    }
+
+    private SqlException createRefusal() {
+        return new SqlException(
+                SqlState.CANNOT_CONNECT_NOW,
+                "log replica " + localAddress + " is stopped or has " + MAX_POLL_COUNT + " open polls");
+    }
+}

@@ -1,0 +1,223 @@
+package dev.tidemark.log.feed;
+
+import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.LogFeed;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one long poll open, on the leader if possible, and prefetches a bounded number of bytes.
+ *
+ * <p>The log grows at least every 50 ms, so a longer silence means that the replica is dead, paused, cut off or
+ * lagging. The cursor then hedges: it polls all replicas and continues with the first that delivers. No request is
+ * abandoned early, so a large response still arrives over a slow link.
+ */
+final class RemoteCursor implements LogFeed.Cursor {
+    private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A request that is this old may be lost, so its replica may be polled again. */
+    private static final long RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** How long the other replicas have to deliver an entry that one replica has discarded. */
+    private static final long TRUNCATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** How long the cursor ignores redirects to a replica that failed, was slow or was overloaded. */
+    private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long REQUEST_TIMEOUT_MILLIS = 20_000;
+    private static final long MAX_PREFETCH_BYTES = 16L << 20;
+    private static final int ENTRY_OVERHEAD_BYTES = 128;
+    private static final Executor TICK_EXECUTOR = CompletableFuture.delayedExecutor(25, TimeUnit.MILLISECONDS);
+
+    private final Transport transport;
+    private final Supplier<List<NodeAddress>> replicas;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition batchAvailable = lock.newCondition();
+    private final Map<NodeAddress, Attempt> openAttempts = new HashMap<>();
+    private final Map<NodeAddress, Long> avoidanceStartNanos = new HashMap<>();
+    private final Set<NodeAddress> truncatedReplicas = new HashSet<>();
+    private List<LogEntry> prefetchedEntries = new ArrayList<>();
+    private long prefetchedBytes;
+    private FeedRequest position;
+    private @Nullable NodeAddress source;
+    private long waitStartNanos = System.nanoTime();
+    private long truncationStartNanos;
+    private boolean isTruncated;
+    private boolean isClosed;
+
+    private record Attempt(NodeAddress replica, FeedRequest request, long startNanos) {}
+
+    RemoteCursor(Transport transport, Supplier<List<NodeAddress>> replicas, FeedRequest position) {
+        this.transport = transport;
+        this.replicas = replicas;
+        this.position = position;
+    }
+
+    @Override
+    public LogFeed.Batch poll(long timeoutMillis) throws InterruptedException {
+        List<LogEntry> entries;
+        Attempt resumed = null;
+        lock.lockInterruptibly();
+        try {
+            long remainingNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+            while (prefetchedEntries.isEmpty() && !isTruncated && !isClosed && remainingNanos > 0) {
+                remainingNanos = batchAvailable.awaitNanos(remainingNanos);
+            }
+            if (prefetchedEntries.isEmpty() && isTruncated) {
+                return new LogFeed.Batch.Truncated();
+            }
+            entries = prefetchedEntries;
+            boolean wasFull = prefetchedBytes >= MAX_PREFETCH_BYTES;
+            prefetchedEntries = new ArrayList<>();
+            prefetchedBytes = 0;
+            if (wasFull) {
+                waitStartNanos = System.nanoTime();
+                resumed = prepareAttempt(source);
+            }
+        } finally {
+            lock.unlock();
+        }
+        sendAttempt(resumed);
+        return new LogFeed.Batch.Entries(entries);
+    }
+
+    @Override
+    public void close() {
+        lock.lock();
+        try {
+            isClosed = true;
+            batchAvailable.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Hedges if the cursor has no working source, and schedules the next tick. */
+    void runTick() {
+        List<NodeAddress> candidates = replicas.get();
+        List<@Nullable Attempt> attempts = new ArrayList<>();
+        lock.lock();
+        try {
+            long nowNanos = System.nanoTime();
+            if (!truncatedReplicas.isEmpty()
+                    && (truncatedReplicas.containsAll(candidates)
+                            || nowNanos - truncationStartNanos > TRUNCATION_DELAY_NANOS)) {
+                isTruncated = true;
+                batchAvailable.signalAll();
+            }
+            if (isClosed || isTruncated) {
+                return;
+            }
+            if (!openAttempts.containsKey(source) || nowNanos - waitStartNanos > HEDGE_DELAY_NANOS) {
+                candidates.forEach(candidate -> attempts.add(prepareAttempt(candidate)));
+            }
+        } finally {
+            lock.unlock();
+        }
+        attempts.forEach(this::sendAttempt);
+        TICK_EXECUTOR.execute(this::runTick);
+    }
+
+    private @Nullable Attempt prepareAttempt(@Nullable NodeAddress replica) {
+        if (replica == null
+                || isClosed
+                || prefetchedBytes >= MAX_PREFETCH_BYTES
+                || truncatedReplicas.contains(replica)) {
+            return null;
+        }
+        Attempt attempt = new Attempt(replica, position, System.nanoTime());
+        Attempt previous = openAttempts.get(replica);
+        if (previous != null && attempt.startNanos() - previous.startNanos() < RESEND_DELAY_NANOS) {
+            return null;
+        }
+        openAttempts.put(replica, attempt);
+        return attempt;
+    }
+
+    /** Sends outside the lock, because a local replica responds on the calling thread. */
+    private void sendAttempt(@Nullable Attempt attempt) {
+        if (attempt != null) {
+            transport
+                    .call(attempt.replica(), FeedRequest.ENDPOINT, attempt.request(), REQUEST_TIMEOUT_MILLIS)
+                    .whenComplete((response, failure) -> sendAttempt(completeAttempt(attempt, response)));
+        }
+    }
+
+    /** Records the outcome of {@code attempt}, and returns the attempt to send next. */
+    private @Nullable Attempt completeAttempt(Attempt attempt, @Nullable FeedResponse response) {
+        NodeAddress replica = attempt.replica();
+        lock.lock();
+        try {
+            openAttempts.remove(replica, attempt);
+            if (response == null) {
+                avoidReplica(replica);
+                return null;
+            }
+            if (attempt.request().afterTimestamp() != position.afterTimestamp()) {
+                return replica.equals(source) ? prepareAttempt(replica) : null;
+            }
+            if (response.isTruncated()) {
+                truncationStartNanos = truncatedReplicas.isEmpty() ? System.nanoTime() : truncationStartNanos;
+                truncatedReplicas.add(replica);
+                avoidReplica(replica);
+            }
+            if (response.entries().isEmpty() || isTruncated) {
+                return null;
+            }
+            acceptEntries(response);
+            source = selectSource(replica, response);
+            return prepareAttempt(source);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void acceptEntries(FeedResponse response) {
+        for (LogEntry entry : response.entries()) {
+            prefetchedEntries.add(entry);
+            prefetchedBytes += EntryFormat.getEncodedBytes(entry) + ENTRY_OVERHEAD_BYTES;
+        }
+        position = new FeedRequest(
+                response.entries().getLast().lastTimestamp(), response.nextIndex(), position.partitions());
+        waitStartNanos = System.nanoTime();
+        truncatedReplicas.clear();
+        batchAvailable.signal();
+    }
+
+    private NodeAddress selectSource(NodeAddress responder, FeedResponse response) {
+        if (source != null && !source.equals(responder)) {
+            avoidReplica(source);
+        }
+        if (response.isOverloaded()) {
+            avoidReplica(responder);
+            List<NodeAddress> others =
+                    replicas.get().stream().filter(this::isEligible).toList();
+            return others.isEmpty()
+                    ? responder
+                    : others.get(ThreadLocalRandom.current().nextInt(others.size()));
+        }
+        NodeAddress leader = response.leader();
+        return leader != null && !leader.equals(responder) && isEligible(leader) ? leader : responder;
+    }
+
+    private boolean isEligible(NodeAddress replica) {
+        Long startNanos = avoidanceStartNanos.get(replica);
+        return !openAttempts.containsKey(replica)
+                && (startNanos == null || System.nanoTime() - startNanos > AVOIDANCE_NANOS);
+    }
+
+    private void avoidReplica(NodeAddress replica) {
+        avoidanceStartNanos.put(replica, System.nanoTime());
+    }
+}

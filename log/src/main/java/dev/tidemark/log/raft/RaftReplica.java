@@ -1,0 +1,207 @@
+package dev.tidemark.log.raft;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.google.common.base.Verify;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.log.AppendResult;
+import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.feed.EntryFormat;
+import dev.tidemark.log.rejoin.Floor;
+import dev.tidemark.log.store.EntryId;
+import dev.tidemark.log.store.Membership;
+import dev.tidemark.log.store.ReplicaStore;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import io.micrometer.core.instrument.Timer;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The JRaft node of a replica that the rejoin gate has admitted. Any thread may call any method. */
+final class RaftReplica implements AutoCloseable {
+    /** Below the capacity of JRaft's queues, so that it never drops an entry from the middle of the chain. */
+    private static final int MAX_IN_FLIGHT_COUNT = 8192;
+
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration TRANSFER_CHECK_INTERVAL = Duration.ofMillis(5);
+
+    private final RaftLog.Parts parts;
+    private final Floor floor;
+    private final NodeAddress address;
+    private final NodeImpl node;
+    private final RaftStateMachine stateMachine;
+    private final RaftRpcClient rpcClient;
+    private final RaftRpcServer rpcServer;
+    private final LeadershipConfirmer confirmer;
+    private final ApplyWaiters applyWaiters = new ApplyWaiters();
+    private final Timer commitTimer;
+
+    RaftReplica(RaftLog.Parts parts, Floor floor) {
+        this.parts = parts;
+        this.floor = floor;
+        Transport transport = parts.transport();
+        address = transport.getLocalAddress();
+        node = new NodeImpl("tidemark-" + floor.clusterId(), RaftConversions.toPeer(address));
+        stateMachine = new RaftStateMachine(
+                node,
+                parts.stateMachine(),
+                parts.feed(),
+                parts.truncationLimit(),
+                new CommitNotifier(transport),
+                parts.leaderMonitor());
+        rpcClient = new RaftRpcClient(transport, parts.gate(), parts.leaderMonitor());
+        rpcServer = new RaftRpcServer(node, parts.gate(), parts.leaderMonitor(), parts.truncationLimit());
+        confirmer = new LeadershipConfirmer(transport, stateMachine::findLeadership, this::confirmTerm);
+        commitTimer = createTimer("tidemark.log.commit", "Time from a proposal to its application on the leader");
+    }
+
+    /** Restores the snapshot and starts the election timer. */
+    void start() {
+        ReplicaStore store = parts.store();
+        RaftNodeOptions options = new RaftNodeOptions(
+                new RaftNodeOptions.Storage(
+                        new RaftLogStorage(
+                                store.getLog(), createTimer("tidemark.log.sync", "Time to write and sync one batch")),
+                        new RaftSnapshotStorage(store.getSnapshotFile()),
+                        new RaftVoteStorage(store, parts.gate())),
+                rpcClient,
+                parts.leaderMonitor());
+        options.setFsm(stateMachine);
+        options.setSnapshotIntervalSecs(parts.options().snapshotIntervalSeconds());
+        options.setInitialConf(
+                new Configuration(RaftConversions.toPeers(floor.membership().replicas())));
+        NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+        Verify.verify(node.init(options), "JRaft cannot start on %s; its log messages give the cause", address);
+    }
+
+    RaftStateMachine getStateMachine() {
+        return stateMachine;
+    }
+
+    RaftRpcServer getRpcServer() {
+        return rpcServer;
+    }
+
+    /** Returns the last entry that this replica may still commit with acknowledgments that it has already received. */
+    EntryId getLastPendingEntry() {
+        State state = node.getNodeState();
+        return state == State.STATE_LEADER || state == State.STATE_TRANSFERRING
+                ? rpcClient.getLastSentEntry()
+                : EntryId.ORIGIN;
+    }
+
+    CompletableFuture<AppendResult> compareAndAppend(long term, LogEntry entry) {
+        Leadership leadership = stateMachine.findLeadership();
+        if (leadership == null || leadership.term() != term || applyWaiters.getInFlightCount() >= MAX_IN_FLIGHT_COUNT) {
+            return CompletableFuture.completedFuture(new AppendResult.Mismatch());
+        }
+        return proposeEntry(term, EntryFormat.encodeEntry(entry)).getResult();
+    }
+
+    CompletableFuture<Floor> commitBarrier() {
+        Leadership leadership = stateMachine.findLeadership();
+        if (leadership == null || applyWaiters.getInFlightCount() >= MAX_IN_FLIGHT_COUNT) {
+            return CompletableFuture.failedFuture(Leadership.createNotLeaderError(address));
+        }
+        Proposal barrier = proposeEntry(leadership.term(), Bytes.EMPTY.getArray());
+        return barrier.getResult().thenApply(result -> {
+            requireLeader(result instanceof AppendResult.Committed);
+            return new Floor(
+                    floor.clusterId(),
+                    leadership.term(),
+                    new EntryId(leadership.term(), barrier.getIndex()),
+                    new Membership(leadership.replicas(), List.of()));
+        });
+    }
+
+    CompletableFuture<Long> readLastTimestamp() {
+        CompletableFuture<Boolean> isApplied = applyWaiters.awaitIndex(rpcClient.getAnnouncedCommitIndex());
+        return confirmer.confirmLeadership().thenCombine(isApplied, (leadership, hasApplied) -> {
+            requireLeader(hasApplied);
+            return stateMachine.getLastTimestamp();
+        });
+    }
+
+    boolean confirmTerm(LeadershipConfirmer.Request request) {
+        return request.groupId().equals(node.getGroupId())
+                && parts.store().getStateFile().getState().term() <= request.term();
+    }
+
+    /** Takes JRaft's lock, so it may block. */
+    void changeReplicas(List<NodeAddress> replicas, CompletableFuture<Empty> result) {
+        requireLeader(stateMachine.findLeadership() != null);
+        node.changePeers(new Configuration(RaftConversions.toPeers(replicas)), status -> {
+            if (status.isOk()) {
+                result.complete(Empty.INSTANCE);
+            } else if (status.getRaftError() == RaftError.EPERM) {
+                result.completeExceptionally(Leadership.createNotLeaderError(address));
+            } else {
+                result.completeExceptionally(new SqlException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "cannot change the log replicas to " + replicas + ": " + status.getErrorMsg()));
+            }
+        });
+    }
+
+    /** Hands leadership to the most up-to-date follower, so that a planned stop costs no election timeout. */
+    void transferLeadership() {
+        stateMachine.retire();
+        if (node.isLeader() && node.transferLeadershipTo(PeerId.ANY_PEER).isOk()) {
+            long deadlineNanos = System.nanoTime() + TRANSFER_TIMEOUT.toNanos();
+            while (node.getNodeState() == State.STATE_TRANSFERRING && System.nanoTime() - deadlineNanos < 0) {
+                Uninterruptibles.sleepUninterruptibly(TRANSFER_CHECK_INTERVAL);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        rpcServer.close();
+        parts.truncationLimit().close();
+        CompletableFuture<Status> shutdown = new CompletableFuture<>();
+        node.shutdown(shutdown::complete);
+        shutdown.join();
+    }
+
+    private Proposal proposeEntry(long term, byte[] payload) {
+        Proposal proposal = new Proposal();
+        long startNanos = System.nanoTime();
+        applyWaiters.recordProposal();
+        proposal.getResult().thenRun(() -> {
+            applyWaiters.recordOutcome(proposal.getIndex());
+            commitTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        });
+        try {
+            node.apply(new Task(ByteBuffer.wrap(payload), proposal, term));
+        } catch (IllegalStateException shuttingDown) {
+            proposal.run(new Status(RaftError.ENODESHUTDOWN, "the log replica is stopping"));
+        }
+        return proposal;
+    }
+
+    private void requireLeader(boolean isLeader) {
+        if (!isLeader) {
+            throw Leadership.createNotLeaderError(address);
+        }
+    }
+
+    private Timer createTimer(String name, String description) {
+        return Timer.builder(name)
+                .description(description)
+                .publishPercentiles(0.5, 0.99)
+                .register(parts.meters());
+    }
+}

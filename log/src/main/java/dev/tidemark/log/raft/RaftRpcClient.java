@@ -1,0 +1,130 @@
+package dev.tidemark.log.raft;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.common.collect.Comparators;
+import com.google.protobuf.Message;
+import dev.tidemark.log.rejoin.RejoinGate;
+import dev.tidemark.log.store.EntryId;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Sends JRaft's requests over the {@link Transport}, which connects on demand. Entries travel on the replication lane,
+ * and heartbeats and votes on the control lane, so that a backlog of entries does not cause an election.
+ */
+final class RaftRpcClient implements RpcClient {
+    /** Extends the timeout of a request by the time that the queued bytes take at 5 MB/s. */
+    private static final int MIN_BYTES_PER_MILLISECOND = 5000;
+
+    private final Transport transport;
+    private final RejoinGate gate;
+    private final LeaderMonitor leaderMonitor;
+    private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
+    private final AtomicReference<EntryId> lastSentEntry = new AtomicReference<>(EntryId.ORIGIN);
+    private final AtomicLong announcedCommitIndex = new AtomicLong();
+
+    private record Peer(NodeAddress address, AtomicLong inFlightBytes) {}
+
+    RaftRpcClient(Transport transport, RejoinGate gate, LeaderMonitor leaderMonitor) {
+        this.transport = transport;
+        this.gate = gate;
+        this.leaderMonitor = leaderMonitor;
+    }
+
+    /** Returns the last entry that a follower may have acknowledged. The leader's own disk may not have it yet. */
+    EntryId getLastSentEntry() {
+        return Objects.requireNonNull(lastSentEntry.get());
+    }
+
+    /** Returns the highest index that a follower may know to be committed. The leader may not have applied it yet. */
+    long getAnnouncedCommitIndex() {
+        return announcedCommitIndex.get();
+    }
+
+    @Override
+    public void invokeAsync(
+            Endpoint endpoint, Object request, InvokeContext context, InvokeCallback callback, long timeoutMillis)
+            throws RemotingException {
+        switch (request) {
+            case AppendEntriesRequest append -> recordAppend(append);
+            case RequestVoteRequest vote
+            when !gate.permitsVoteFor(RaftConversions.getLastEntry(vote)) ->
+                throw new RemotingException("this replica has not caught up since its restart");
+            case RequestVoteRequest vote when !vote.getPreVote() -> leaderMonitor.recordElection();
+            default -> {}
+        }
+        boolean isReplication = request instanceof InstallSnapshotRequest
+                || (request instanceof AppendEntriesRequest append
+                        && (append.hasData() || append.getEntriesCount() > 0));
+        Peer peer = peers.computeIfAbsent(
+                endpoint, key -> new Peer(RaftConversions.toAddress(key.toString()), new AtomicLong()));
+        RaftMessage message = RaftMessage.encodeMessage((Message) request);
+        int sizeBytes = message.body().getLength();
+        long transferMillis = peer.inFlightBytes().addAndGet(sizeBytes) / MIN_BYTES_PER_MILLISECOND;
+        transport
+                .call(
+                        peer.address(),
+                        isReplication ? RaftMessage.REPLICATION_ENDPOINT : RaftMessage.ENDPOINT,
+                        message,
+                        isReplication ? timeoutMillis + transferMillis : RaftNodeOptions.ELECTION_TIMEOUT_MILLIS)
+                .whenCompleteAsync(
+                        (response, failure) -> {
+                            peer.inFlightBytes().addAndGet(-sizeBytes);
+                            callback.complete(failure == null ? response.decodeMessage() : null, failure);
+                        },
+                        callback.executor());
+    }
+
+    @Override
+    public Object invokeSync(Endpoint endpoint, Object request, InvokeContext context, long timeoutMillis) {
+        throw new UnsupportedOperationException("JRaft calls synchronously only if checkConnection returns false");
+    }
+
+    @Override
+    public boolean checkConnection(Endpoint endpoint) {
+        return true;
+    }
+
+    @Override
+    public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
+        return true;
+    }
+
+    @Override
+    public void closeConnection(Endpoint endpoint) {}
+
+    @Override
+    public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {}
+
+    @Override
+    public boolean init(RpcOptions options) {
+        return true;
+    }
+
+    @Override
+    public void shutdown() {}
+
+    private void recordAppend(AppendEntriesRequest request) {
+        announcedCommitIndex.accumulateAndGet(request.getCommittedIndex(), Math::max);
+        int count = request.getEntriesCount();
+        if (count > 0) {
+            lastSentEntry.accumulateAndGet(
+                    new EntryId(request.getEntries(count - 1).getTerm(), request.getPrevLogIndex() + count),
+                    Comparators::max);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tidemark.log.raft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.protobuf.Message;
+import dev.tidemark.log.rejoin.RejoinGate;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the requests of peers to the JRaft node, which may block, so they leave the I/O threads. Entries have a thread
+ * of their own, which keeps their order. The server exists only once the rejoin gate has admitted the replica.
+ */
+final class RaftRpcServer implements AutoCloseable {
+    private static final int MAX_QUEUED_REQUEST_COUNT = 1024;
+
+    private final NodeImpl node;
+    private final RejoinGate gate;
+    private final LeaderMonitor leaderMonitor;
+    private final TruncationLimit truncationLimit;
+    private final ExecutorService replicationExecutor = createExecutor("log-replication");
+    private final ExecutorService controlExecutor = createExecutor("log-control");
+
+    RaftRpcServer(NodeImpl node, RejoinGate gate, LeaderMonitor leaderMonitor, TruncationLimit truncationLimit) {
+        this.node = node;
+        this.gate = gate;
+        this.leaderMonitor = leaderMonitor;
+        this.truncationLimit = truncationLimit;
+    }
+
+    CompletableFuture<RaftMessage> handleMessage(RaftMessage message) {
+        Message request = message.decodeMessage();
+        CompletableFuture<RaftMessage> response = new CompletableFuture<>();
+        RpcRequestClosure responder = new RpcRequestClosure(null) {
+            @Override
+            public void sendResponse(Message result) {
+                response.complete(RaftMessage.encodeMessage(result));
+            }
+        };
+        boolean isReplication = request instanceof AppendEntriesRequest || request instanceof InstallSnapshotRequest;
+        try {
+            (isReplication && !isHeartbeat(request) ? replicationExecutor : controlExecutor).execute(() -> {
+                try {
+                    Message result = dispatchRequest(request, responder);
+                    if (result != null) {
+                        responder.sendResponse(result);
+                    }
+                } catch (RuntimeException failure) {
+                    response.completeExceptionally(failure);
+                }
+            });
+        } catch (RejectedExecutionException overload) {
+            responder.run(new Status(RaftError.EBUSY, "the log replica is stopped or overloaded"));
+        }
+        return response;
+    }
+
+    /** Handles a request that only advances the commit index, after the entries that arrived before it. */
+    void handleCommitNotice(AppendEntriesRequest request) {
+        try {
+            replicationExecutor.execute(() -> dispatchRequest(request, new RpcRequestClosure(null)));
+        } catch (RejectedExecutionException overload) {
+            // The next request from the leader carries the commit index too.
+        }
+    }
+
+    @Override
+    public void close() {
+        replicationExecutor.close();
+        controlExecutor.close();
+    }
+
+    private static boolean isHeartbeat(Message request) {
+        return request instanceof AppendEntriesRequest append && !append.hasData() && append.getEntriesCount() == 0;
+    }
+
+    /** Returns the response, or null if {@code responder} will get it later. */
+    private @Nullable Message dispatchRequest(Message request, RpcRequestClosure responder) {
+        return switch (request) {
+            case AppendEntriesRequest append
+            when isLocalGroup(append.getGroupId()) -> {
+                leaderMonitor.recordContact(append.getServerId(), append.getTerm());
+                yield node.handleAppendEntriesRequest(append, responder);
+            }
+            case RequestVoteRequest vote when isLocalGroup(vote.getGroupId()) -> handleVote(vote);
+            case InstallSnapshotRequest install
+            when isLocalGroup(install.getGroupId()) -> {
+                truncationLimit.cancelSnapshot();
+                yield node.handleInstallSnapshot(install, responder);
+            }
+            case TimeoutNowRequest timeoutNow
+            when isLocalGroup(timeoutNow.getGroupId()) -> node.handleTimeoutNowRequest(timeoutNow, responder);
+            default -> createError("the log replica belongs to another cluster, " + node.getGroupId());
+        };
+    }
+
+    private Message handleVote(RequestVoteRequest request) {
+        if (!gate.permitsVoteFor(RaftConversions.getLastEntry(request))) {
+            return createError("the candidate may lack entries that the replica acknowledged before its restart");
+        }
+        if (request.getPreVote()) {
+            return node.handlePreVoteRequest(request);
+        }
+        leaderMonitor.recordElection();
+        return node.handleRequestVoteRequest(request);
+    }
+
+    private boolean isLocalGroup(String groupId) {
+        return groupId.equals(node.getGroupId());
+    }
+
+    private static Message createError(String reason) {
+        return ErrorResponse.newBuilder()
+                .setErrorCode(RaftError.EPERM.getNumber())
+                .setErrorMsg(reason)
+                .build();
+    }
+
+    private static ExecutorService createExecutor(String name) {
+        return new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
+                Thread.ofPlatform().name(name).daemon().factory());
+    }
+}

@@ -1,0 +1,200 @@
+package dev.tidemark.log.rejoin;
+
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.core.FailStop;
+import dev.tidemark.log.store.EntryId;
+import dev.tidemark.log.store.ReplicaState;
+import dev.tidemark.log.store.ReplicaStore;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Obtains a {@link Floor} for a restarted replica, from the leader if there is one and otherwise by the {@link
+ * RejoinRule}, and watches the replica until its log reaches the floor. It polls the peers on its own thread, which ends
+ * then. Any thread may call any method.
+ */
+public final class RejoinGate implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RejoinGate.class);
+    private static final long REPORT_TIMEOUT_MILLIS = 500;
+    private static final long BARRIER_TIMEOUT_MILLIS = 2000;
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
+    private static final int ROUNDS_BEFORE_WARNING = 20;
+
+    private final Transport transport;
+    private final ReplicaStore store;
+    private final Supplier<ReplicaReport> localReport;
+    private final Set<NodeAddress> knownNodes;
+    private final CompletableFuture<Floor> admission = new CompletableFuture<>();
+    private final CountDownLatch closeSignal = new CountDownLatch(1);
+    private final Thread thread =
+            Thread.ofPlatform().name("log-rejoin").daemon().unstarted(this::runRounds);
+    private volatile @Nullable EntryId floorEntry;
+    private volatile Verdict.@Nullable Wait objection = new Verdict.Wait(List.of(), "contacting the other replicas");
+    private volatile boolean isOverridden;
+    private volatile boolean hasCaughtUp;
+    private int unchangedRoundCount;
+
+    public RejoinGate(
+            Transport transport,
+            ReplicaStore store,
+            List<NodeAddress> initialReplicas,
+            Supplier<ReplicaReport> localReport) {
+        this.transport = transport;
+        this.store = store;
+        this.localReport = localReport;
+        knownNodes = new LinkedHashSet<>(initialReplicas);
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    /** Completes on the gate's thread once the floor's term is durable, or fails if the replica is refused. */
+    public CompletableFuture<Floor> getAdmission() {
+        return admission;
+    }
+
+    /** Returns whether this replica may vote for a candidate, itself included, whose log ends at {@code lastEntry}. */
+    public boolean permitsVoteFor(EntryId lastEntry) {
+        EntryId floor = floorEntry;
+        return floor != null && lastEntry.isAtLeast(floor);
+    }
+
+    public boolean hasCaughtUp() {
+        return hasCaughtUp;
+    }
+
+    /** Returns why the replica cannot make progress, or null. */
+    public Verdict.@Nullable Wait findObjection() {
+        return objection;
+    }
+
+    /** Accepts the loss of whatever only the absent or lost disks hold. It has no effect on a replica that has caught up. */
+    public void overrideGate() {
+        if (!hasCaughtUp) {
+            LOGGER.warn("an operator overrides the rejoin gate of {}", transport.getLocalAddress());
+            isOverridden = true;
+        }
+    }
+
+    @Override
+    public void close() {
+        closeSignal.countDown();
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private void runRounds() {
+        try {
+            do {
+                runRound();
+                if (permitsVoteFor(store.getLastEntry())) {
+                    finishRejoin();
+                    return;
+                }
+            } while (!admission.isCompletedExceptionally()
+                    && !Uninterruptibles.awaitUninterruptibly(closeSignal, ROUND_INTERVAL));
+        } catch (RuntimeException failure) {
+            FailStop.halt("the rejoin gate failed", failure);
+        }
+    }
+
+    private void runRound() {
+        ReplicaReport local = localReport.get();
+        RejoinRule rule = new RejoinRule(local, collectReports(local));
+        NodeAddress leader = rule.findLeader();
+        if (leader != null && admission.isDone()) {
+            objection = null;
+            return;
+        }
+        Floor barrier = leader == null
+                ? null
+                : callOrNull(leader, Floor.COMMIT_BARRIER, BARRIER_TIMEOUT_MILLIS)
+                        .join();
+        switch (barrier != null ? new Verdict.Admit(barrier) : rule.decideVerdict(isOverridden)) {
+            case Verdict.Admit(Floor floor) -> applyFloor(floor);
+            case Verdict.Wait wait -> recordObjection(wait);
+            case Verdict.Refuse(String reason) -> {
+                LOGGER.error("refusing to start: {}", reason);
+                objection = new Verdict.Wait(List.of(), reason);
+                admission.completeExceptionally(new IllegalStateException(reason));
+            }
+        }
+    }
+
+    /**
+     * Each floor is sufficient by itself, so a later one may lower the entry. That matters if the first floor was an
+     * uncommitted entry that a crash has since removed from every log.
+     */
+    private void applyFloor(Floor floor) {
+        EntryId previous = floorEntry;
+        floorEntry = previous == null ? floor.entry() : Comparators.min(previous, floor.entry());
+        objection = null;
+        if (previous == null) {
+            LOGGER.info("{} rejoins under {}", transport.getLocalAddress(), floor);
+            store.getStateFile()
+                    .updateState(state -> new ReplicaState(
+                            state.address(),
+                            floor.clusterId(),
+                            Math.max(state.term(), floor.term()),
+                            state.address(),
+                            state.hasLostData()
+                                    || (state.clusterId() == null
+                                            && floor.entry().index() > 0)));
+            admission.complete(floor);
+        }
+    }
+
+    private void recordObjection(Verdict.Wait wait) {
+        unchangedRoundCount = wait.equals(objection) ? unchangedRoundCount + 1 : 0;
+        objection = wait;
+        if (unchangedRoundCount == ROUNDS_BEFORE_WARNING) {
+            LOGGER.warn("log replica {} is waiting: {}", transport.getLocalAddress(), wait.reason());
+        }
+    }
+
+    private void finishRejoin() {
+        store.getStateFile().updateState(state -> state.withLostData(false));
+        if (!isOverridden) {
+            store.deleteQuarantinedFiles();
+        }
+        objection = null;
+        hasCaughtUp = true;
+    }
+
+    /** Also learns of the members that the reports name, for the next round. */
+    private List<ReplicaReport> collectReports(ReplicaReport local) {
+        knownNodes.addAll(local.membership().listMembers());
+        List<CompletableFuture<@Nullable ReplicaReport>> calls = knownNodes.stream()
+                .filter(node -> !node.equals(local.getAddress()))
+                .map(node -> callOrNull(node, ReplicaReport.ENDPOINT, REPORT_TIMEOUT_MILLIS))
+                .toList();
+        List<ReplicaReport> reports = new ArrayList<>();
+        for (CompletableFuture<@Nullable ReplicaReport> call : calls) {
+            ReplicaReport report = call.join();
+            if (report != null) {
+                reports.add(report);
+                knownNodes.addAll(report.membership().listMembers());
+            }
+        }
+        return reports;
+    }
+
+    private <R> CompletableFuture<@Nullable R> callOrNull(
+            NodeAddress node, Endpoint<Empty, R> endpoint, long timeoutMillis) {
+        return transport.call(node, endpoint, Empty.INSTANCE, timeoutMillis).handle((response, failure) -> response);
+    }
+}

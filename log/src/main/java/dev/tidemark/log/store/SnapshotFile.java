@@ -1,0 +1,52 @@
+package dev.tidemark.log.store;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the latest {@link Snapshot} and replaces it atomically. Any thread may call any method. */
+public final class SnapshotFile {
+    private final Path directory;
+    private final Path file;
+    private volatile @Nullable Snapshot snapshot;
+
+    SnapshotFile(Path directory, Quarantine quarantine) throws IOException {
+        this.directory = directory;
+        file = directory.resolve("snapshot");
+        if (Files.exists(file)) {
+            byte[] body = FileIo.decodeFrame(Files.readAllBytes(file), file);
+            if (body == null) {
+                quarantine.moveFile(file, "its checksum is wrong");
+            } else {
+                snapshot = Snapshot.CODEC.decode(body);
+            }
+        }
+    }
+
+    public @Nullable Snapshot findSnapshot() {
+        return snapshot;
+    }
+
+    /** Returns the id of the last entry that the snapshot covers. */
+    public EntryId getLastEntry() {
+        Snapshot current = snapshot;
+        return current == null ? EntryId.ORIGIN : current.lastEntry();
+    }
+
+    /** Makes {@code next} durable before it returns. */
+    public synchronized void replaceSnapshot(Snapshot next) {
+        Path temporaryFile = directory.resolve("snapshot.tmp");
+        try (FileChannel channel = FileIo.openChannel(temporaryFile)) {
+            FileIo.writeFully(channel.truncate(0), FileIo.encodeFrame(Snapshot.CODEC.encode(next)), 0);
+            channel.force(true);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            FileIo.syncDirectory(directory);
+        } catch (IOException failure) {
+            throw FileIo.haltOnFailure("write " + file, failure);
+        }
+        snapshot = next;
+    }
+}

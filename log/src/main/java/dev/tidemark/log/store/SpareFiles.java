@@ -1,0 +1,129 @@
+package dev.tidemark.log.store;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Supplies files whose blocks are already written, because fdatasync on such a file needs no file system journal
+ * commit. A background thread recycles discarded segments and otherwise fills new files with zeros. A spare file is one
+ * whose segment header is zero.
+ */
+final class SpareFiles implements AutoCloseable {
+    static final String SUFFIX = ".segment";
+
+    private static final int MIN_SPARE_COUNT = 1;
+    private static final int MAX_SPARE_COUNT = 8;
+    private static final int FILL_CHUNK_BYTES = 512 << 10;
+    /** Limits zero filling to about 100 MB/s, so that it takes little from appends. */
+    private static final Duration FILL_PAUSE = Duration.ofMillis(4);
+
+    private final Path directory;
+    private final int segmentBytes;
+    private final Queue<Path> spares = new ConcurrentLinkedQueue<>();
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-spare-files").daemon().factory());
+    private volatile boolean isClosed;
+
+    @FunctionalInterface
+    private interface FileTask {
+        void run() throws IOException;
+    }
+
+    SpareFiles(Path directory, int segmentBytes) {
+        this.directory = directory;
+        this.segmentBytes = segmentBytes;
+    }
+
+    /** Adopts a file with a zero header, or deletes it if it is incomplete or not needed. */
+    void adoptFile(Path file) throws IOException {
+        if (isReusable(file)) {
+            spares.add(file);
+        } else {
+            Files.delete(file);
+        }
+    }
+
+    /** Blocks until a spare file exists. */
+    void prepareFirstFile() throws IOException {
+        fillFile(Duration.ZERO);
+    }
+
+    /** Returns a spare file, or an empty one if appends have outrun the background thread. */
+    Path takeFile() throws IOException {
+        Path file = spares.poll();
+        runInBackground(() -> fillFile(FILL_PAUSE));
+        return file != null ? file : createFile();
+    }
+
+    /** Closes {@code segment} and recycles or deletes its file in the background. */
+    void discardSegment(Segment segment) {
+        runInBackground(() -> {
+            segment.close();
+            if (isReusable(segment.getFile())) {
+                try (FileChannel channel = FileIo.openChannel(segment.getFile())) {
+                    FileIo.writeFully(channel, ByteBuffer.allocate(Segment.HEADER_BYTES), 0);
+                    channel.force(false);
+                }
+                spares.add(segment.getFile());
+            } else {
+                Files.delete(segment.getFile());
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        executor.close();
+    }
+
+    private boolean isReusable(Path file) throws IOException {
+        return spares.size() < MAX_SPARE_COUNT && Files.size(file) == segmentBytes;
+    }
+
+    private Path createFile() throws IOException {
+        Path file = Files.createFile(directory.resolve(UUID.randomUUID() + SUFFIX));
+        FileIo.syncDirectory(directory);
+        return file;
+    }
+
+    private void fillFile(Duration pause) throws IOException {
+        if (isClosed || spares.size() >= MIN_SPARE_COUNT) {
+            return;
+        }
+        Path file = createFile();
+        ByteBuffer zeros = ByteBuffer.allocate(FILL_CHUNK_BYTES);
+        try (FileChannel channel = FileIo.openChannel(file)) {
+            for (int position = 0; position < segmentBytes && !isClosed; position += FILL_CHUNK_BYTES) {
+                FileIo.writeFully(
+                        channel, zeros.clear().limit(Math.min(FILL_CHUNK_BYTES, segmentBytes - position)), position);
+                if (pause.isPositive()) {
+                    channel.force(false);
+                    Uninterruptibles.sleepUninterruptibly(pause);
+                }
+            }
+            channel.force(true);
+        }
+        adoptFile(file);
+    }
+
+    private void runInBackground(FileTask task) {
+        executor.execute(() -> {
+            try {
+                task.run();
+            } catch (IOException failure) {
+                throw FileIo.haltOnFailure("prepare a log segment in " + directory, failure);
+            }
+        });
+    }
+}

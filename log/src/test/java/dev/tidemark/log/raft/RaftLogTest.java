@@ -1,0 +1,183 @@
+package dev.tidemark.log.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.log.AppendResult;
+import dev.tidemark.log.LeaderClient;
+import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.LogStatus;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.TransportException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftLogTest {
+    private static final Duration TIMEOUT = Duration.ofMillis(LogCluster.TIMEOUT_MILLIS);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void replicatesOnlyEntriesWithTheExpectedTermAndTimestamp() {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            LogEntry first = cluster.commitEntries(1, 10).getFirst();
+            LogCluster.Replica leader = cluster.awaitLeader();
+            LogCluster.Replica follower =
+                    cluster.getReplica(cluster.listOthers(leader.address()).getFirst());
+            long term = leader.stateMachine().getLeadingTerm();
+
+            assertThat(List.of(
+                            leader.appendEntry(LogCluster.createEntry(0, 10)),
+                            leader.appendEntry(LogCluster.createEntry(first.lastTimestamp() + 1, 10)),
+                            leader.log().compareAndAppend(term + 1, leader.createNextEntry(10)),
+                            follower.log().compareAndAppend(term, leader.createNextEntry(10))))
+                    .allSatisfy(result ->
+                            assertThat(result).succeedsWithin(TIMEOUT).isEqualTo(new AppendResult.Mismatch()));
+            LogEntry second = cluster.commitEntries(1, 10).getFirst();
+
+            cluster.awaitConvergence();
+            assertThat(cluster.listRunningReplicas())
+                    .allSatisfy(replica -> assertThat(replica.stateMachine().getTimestamps())
+                            .containsExactly(first.lastTimestamp(), second.lastTimestamp()));
+            assertThat(leader.log().readLastTimestamp()).succeedsWithin(TIMEOUT).isEqualTo(second.lastTimestamp());
+            assertThat(follower.log().readLastTimestamp()).failsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void isolatedLeaderNeitherCommitsNorReadsAndItsEntryIsOverwritten() {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            cluster.commitEntries(5, 10);
+            LogCluster.Replica oldLeader = cluster.awaitConvergence();
+            long oldTerm = oldLeader.stateMachine().getLeadingTerm();
+            cluster.getNetwork().isolateNode(oldLeader.address());
+            LogEntry lost = oldLeader.createNextEntry(10);
+            CompletableFuture<AppendResult> append = oldLeader.appendEntry(lost);
+            CompletableFuture<Long> read = oldLeader.log().readLastTimestamp();
+
+            cluster.awaitLeaderAfter(oldTerm);
+            cluster.commitEntries(5, 10);
+            assertThat(append).succeedsWithin(TIMEOUT).isEqualTo(new AppendResult.Indeterminate());
+            assertThat(read).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(SqlException.class);
+
+            cluster.getNetwork().healPartitions();
+            cluster.awaitConvergence();
+            assertThat(oldLeader.stateMachine().getTimestamps()).hasSize(10).doesNotContain(lost.lastTimestamp());
+        }
+    }
+
+    @Test
+    void electsAnotherLeaderWhenOnlyTheLeadersInboundLinksAreCut() {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            LogCluster.Replica oldLeader = cluster.awaitConvergence();
+            long oldTerm = oldLeader.stateMachine().getLeadingTerm();
+            cluster.listOthers(oldLeader.address())
+                    .forEach(follower -> cluster.getNetwork().blockLink(follower, oldLeader.address()));
+
+            assertThat(cluster.awaitLeaderAfter(oldTerm).address()).isNotEqualTo(oldLeader.address());
+            cluster.commitEntries(1, 10);
+        }
+    }
+
+    @Test
+    void closingTheLeaderTransfersLeadership() {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            LogCluster.Replica oldLeader = cluster.awaitConvergence();
+            long oldTerm = oldLeader.stateMachine().getLeadingTerm();
+            oldLeader.log().close();
+
+            assertThat(oldLeader.log().getStatus().term())
+                    .as("the term of the election that the old leader started")
+                    .isGreaterThan(oldTerm);
+            cluster.awaitLeaderAfter(oldTerm);
+        }
+    }
+
+    @Test
+    void replacesAllReplicasOnline() {
+        try (LogCluster cluster = new LogCluster(directory, 1).startAll()) {
+            cluster.commitEntries(20, 1000);
+            LogCluster.Replica founder = cluster.awaitLeader();
+            List<NodeAddress> successors =
+                    Stream.of(1, 2, 3).map(LogCluster::createAddress).toList();
+            successors.forEach(
+                    address -> assertThat(cluster.startReplica(address).log().awaitClusterId())
+                            .succeedsWithin(TIMEOUT)
+                            .isEqualTo(founder.log().getStatus().clusterId()));
+            assertThat(cluster.getReplica(successors.getFirst())
+                            .log()
+                            .getStatus()
+                            .role())
+                    .isEqualTo(LogStatus.Role.STANDBY);
+
+            assertThat(founder.log().changeReplicas(successors)).succeedsWithin(TIMEOUT);
+            cluster.killReplica(founder.address());
+            cluster.commitEntries(1, 10);
+            cluster.killAll();
+            successors.forEach(cluster::startReplica);
+
+            LogCluster.Replica leader = cluster.awaitConvergence();
+            assertThat(leader.stateMachine().getTimestamps()).hasSize(21);
+            assertThat(leader.log().getStatus().replicas()).containsExactlyElementsOf(successors);
+        }
+    }
+
+    @Test
+    void refusesToAddAReplicaThatIsDown() {
+        try (LogCluster cluster = new LogCluster(directory, 1).startAll()) {
+            LogCluster.Replica leader = cluster.awaitLeader();
+
+            assertThat(leader.log().changeReplicas(List.of(leader.address(), LogCluster.createAddress(1))))
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("failed to catch up");
+            cluster.commitEntries(1, 10);
+        }
+    }
+
+    @Test
+    void leaderClientFailsPendingCallsWhenTheLeaderChanges() {
+        Endpoint<Boolean, NodeAddress> endpoint =
+                Endpoint.of("test.getAddress", Lane.INTERACTIVE, Boolean.class, NodeAddress.class);
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            cluster.listRunningReplicas()
+                    .forEach(replica -> replica.transport()
+                            .register(
+                                    endpoint,
+                                    isRefused -> isRefused
+                                            ? CompletableFuture.failedFuture(
+                                                    Leadership.createNotLeaderError(replica.address()))
+                                            : CompletableFuture.completedFuture(replica.address())));
+            LeaderClient client = new LeaderClient(cluster.startClient(), cluster::getAddresses);
+            NodeAddress oldLeader =
+                    client.call(endpoint, false, TIMEOUT.toMillis()).join();
+            assertThat(oldLeader).isEqualTo(cluster.awaitConvergence().address());
+            assertCallFails(client.call(endpoint, true, TIMEOUT.toMillis()), false);
+            client.call(endpoint, false, TIMEOUT.toMillis()).join();
+
+            cluster.getNetwork().isolateNode(oldLeader);
+            assertCallFails(client.call(endpoint, false, 10 * TIMEOUT.toMillis()), true);
+            assertThat(client.call(endpoint, false, TIMEOUT.toMillis()))
+                    .succeedsWithin(TIMEOUT)
+                    .isNotEqualTo(oldLeader);
+        }
+    }
+
+    private static void assertCallFails(CompletableFuture<?> call, boolean isPossiblyDelivered) {
+        assertThat(call)
+                .failsWithin(TIMEOUT)
+                .withThrowableThat()
+                .havingCause()
+                .isInstanceOfSatisfying(
+                        TransportException.class,
+                        failure -> assertThat(failure.isPossiblyDelivered()).isEqualTo(isPossiblyDelivered));
+    }
+}
