@@ -17,7 +17,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     private final boolean mustStaySmall;
     private final SizeBudget retentionBudget =
             new SizeBudget(Limits.MAX_READABLE_WRITE_ROWS, Limits.MAX_READABLE_WRITE_BYTES);
-    private SizeBudget requestBudget = SizeBudget.createSmall();
+    private SizeBudget requestBudget;
     private boolean staged;
     private boolean complete;
 
@@ -25,6 +25,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         this.statements = statements;
         this.host = host;
         this.mustStaySmall = mustStaySmall;
+        requestBudget = host.getLimits().createBudget();
     }
 
     boolean isStaged() {
@@ -38,7 +39,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
 
     /** Counts again after statements were reset or removed. */
     void recount() {
-        requestBudget = SizeBudget.createSmall();
+        requestBudget = host.getLimits().createBudget();
         forEachUpdate(statements, update -> requestBudget.add(update.row()));
     }
 

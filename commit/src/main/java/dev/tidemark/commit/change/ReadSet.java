@@ -78,7 +78,7 @@ public final class ReadSet {
 
         KeyCondition toCondition() {
             return keys != null
-                    ? new KeyCondition.Equal(columns, Set.copyOf(keys))
+                    ? new KeyCondition.Equal(columns, new HashSet<>(keys))
                     : new KeyCondition.Range(columns, Objects.requireNonNull(minKey), KeyCodec.getPrefixEnd(maxKey));
         }
     }

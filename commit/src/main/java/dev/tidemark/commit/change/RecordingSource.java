@@ -23,12 +23,13 @@ final class RecordingSource implements DataSource {
     private final DataSource remote;
     private final WorkingSet workingSet;
     private final boolean mustStaySmall;
-    private final SizeBudget budget = SizeBudget.createSmall();
+    private final SizeBudget budget;
     private final ReadSet uncarriedReads = new ReadSet();
     private long currentTimestamp;
 
-    RecordingSource(DataSource remote, WorkingSet workingSet, long timestamp, boolean mustStaySmall) {
-        this.remote = remote;
+    RecordingSource(TransactionHost host, WorkingSet workingSet, long timestamp, boolean mustStaySmall) {
+        remote = host.getSource();
+        budget = host.getLimits().createBudget();
         this.workingSet = workingSet;
         this.currentTimestamp = timestamp;
         this.mustStaySmall = mustStaySmall;

@@ -13,6 +13,8 @@ public interface TransactionHost {
 
     Cancellation getCancellation();
 
+    RequestLimits getLimits();
+
     /** Appends {@code update} to the transaction's stage. */
     void stage(TableUpdate update);
 

@@ -1,6 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.change.QueryEnvironment;
+import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.change.TransactionHost;
@@ -62,6 +63,11 @@ final class TailHost implements TransactionHost, DataSource {
     @Override
     public Cancellation getCancellation() {
         return NEVER_CANCELLED;
+    }
+
+    @Override
+    public RequestLimits getLimits() {
+        return RequestLimits.DEFAULT;
     }
 
     @Override

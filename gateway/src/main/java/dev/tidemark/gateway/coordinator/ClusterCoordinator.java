@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.control.GatewayStatus;
 import dev.tidemark.commit.format.ControlRecord;
@@ -16,37 +17,25 @@ import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
-import dev.tidemark.transport.TransportException;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Coordinator} of a gateway node. Its constructor does not wait for the cluster. */
 public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     private static final long CALL_TIMEOUT_MILLIS = 5_000;
 
-    private final LeaderClient leader;
-    private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
     private final Services services;
 
+    ClusterCoordinator(Services services) {
+        this.services = services;
+    }
+
     public ClusterCoordinator(int nodeId, Transport transport, LeaderClient leader, MeterRegistry registry) {
-        this.leader = leader;
-        SequencerClient sequencer = new SequencerClient(leader);
-        services = new Services(
-                new SecureRandom().nextLong(),
-                transport,
-                new ViewTracker(leader),
-                sequencer,
-                new ReplicaChooser(nodeId),
-                new SequenceCache(sequencer),
-                ConcurrentHashMap.newKeySet(),
-                background);
+        this(Services.create(nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, transport, leader::call));
+        services.views().startPolling();
         registry.gauge("tidemark.coordinator.history.holds", services.holds(), Set::size);
     }
 
@@ -129,7 +118,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     @Override
     public Outcome lookUpOutcome(String requestId, Cancellation cancellation) {
         TransactionId id = new TransactionId.Request(requestId);
-        RetryPolicy retries = new RetryPolicy(cancellation);
+        RetryPolicy retries = new RetryPolicy(services.platform(), cancellation);
         while (true) {
             long timestamp = readLatestTimestamp(cancellation);
             Outcome outcome = OutcomeReader.collect(
@@ -177,21 +166,14 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public List<SequencerProtocol.ContendedKey> listContendedKeys(Cancellation cancellation) {
-        RetryPolicy retries = new RetryPolicy(cancellation);
-        while (true) {
-            try {
-                return cancellation
-                        .await(leader.call(SequencerProtocol.GET_CONTENDED_KEYS, Empty.INSTANCE, CALL_TIMEOUT_MILLIS))
-                        .keys();
-            } catch (TransportException e) {
-                retries.waitBeforeRetry(e);
-            }
-        }
+        return new RetryPolicy(services.platform(), cancellation)
+                .repeatUntilAnswered(() -> services.leader()
+                        .call(SequencerProtocol.GET_CONTENDED_KEYS, Empty.INSTANCE, CALL_TIMEOUT_MILLIS))
+                .keys();
     }
 
     @Override
     public void close() {
         services.views().close();
-        background.shutdown();
     }
 }

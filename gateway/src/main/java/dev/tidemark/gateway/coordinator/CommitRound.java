@@ -17,7 +17,6 @@ import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,7 @@ final class CommitRound {
     private final LiveTransaction live;
     private final List<Boundary> boundaries;
     private final @Nullable Catalog newCatalog;
-    private final long ownerId = ThreadLocalRandom.current().nextLong();
+    private final long ownerId;
     private boolean hasCaughtUp;
     private int mismatchCount;
     private int reservationCount;
@@ -58,6 +57,7 @@ final class CommitRound {
         this.boundaries = boundaries;
         this.newCatalog = newCatalog;
         live = workspace.getLive();
+        ownerId = services.platform().generateRandom();
     }
 
     /**
@@ -100,12 +100,12 @@ final class CommitRound {
                 workspace.openStage().flush();
             }
             state.setPhase(Progress.Phase.CATCHING_UP);
-            long startNanos = System.nanoTime();
+            long startNanos = services.platform().getNanos();
             workspace.moveTo(refreshView());
             live.evaluate();
             live.checkStagedKeys();
             hasCaughtUp = live.getError() != null
-                    || System.nanoTime() - startNanos < CAUGHT_UP_NANOS
+                    || services.platform().getNanos() - startNanos < CAUGHT_UP_NANOS
                     || count == MAX_INITIAL_CATCH_UP_COUNT;
         }
         RoundResult recorded = live.getTimestamp() == checkedTimestamp ? null : replayIfRecorded(openRequestOutcomes());
@@ -160,7 +160,8 @@ final class CommitRound {
         if (mismatch.retryDelayMicros() == 0) {
             workspace.moveTo(mismatch.timestamp());
         } else {
-            RetryPolicy.sleep(TimeUnit.MICROSECONDS.toNanos(mismatch.retryDelayMicros()), state.getCancellation());
+            services.platform()
+                    .sleep(TimeUnit.MICROSECONDS.toNanos(mismatch.retryDelayMicros()), state.getCancellation());
             workspace.moveTo(refreshView());
         }
     }

@@ -15,11 +15,13 @@ final class ReplicaChooser {
     private static final int SMOOTHING_FACTOR = 64;
 
     private final int localNodeId;
+    private final Platform platform;
     private final Map<Integer, Long> suspicionEndNanos = new ConcurrentHashMap<>();
     /** Updated without synchronization, because a lost sample does not matter. */
     private volatile long averageLatencyNanos;
 
-    ReplicaChooser(int localNodeId) {
+    ReplicaChooser(int localNodeId, Platform platform) {
+        this.platform = platform;
         this.localNodeId = localNodeId;
     }
 
@@ -44,7 +46,7 @@ final class ReplicaChooser {
 
     /** Avoids {@code nodeId} for a short time, because it failed or was slower than another replica. */
     void suspect(int nodeId) {
-        suspicionEndNanos.put(nodeId, System.nanoTime() + SUSPICION_NANOS);
+        suspicionEndNanos.put(nodeId, platform.getNanos() + SUSPICION_NANOS);
     }
 
     void recordLatency(long nanos) {
@@ -59,6 +61,6 @@ final class ReplicaChooser {
 
     private boolean isSuspected(int nodeId) {
         Long endNanos = suspicionEndNanos.get(nodeId);
-        return endNanos != null && endNanos - System.nanoTime() > 0;
+        return endNanos != null && endNanos - platform.getNanos() > 0;
     }
 }

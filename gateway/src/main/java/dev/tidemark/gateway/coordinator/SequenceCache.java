@@ -15,9 +15,11 @@ final class SequenceCache {
     private static final long BUSY_BLOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final SequencerClient sequencer;
+    private final Platform platform;
     private final Map<Integer, Block> blocks = new ConcurrentHashMap<>();
 
-    SequenceCache(SequencerClient sequencer) {
+    SequenceCache(SequencerClient sequencer, Platform platform) {
+        this.platform = platform;
         this.sequencer = sequencer;
     }
 
@@ -25,13 +27,13 @@ final class SequenceCache {
         Block block = blocks.computeIfAbsent(sequenceId, _ -> new Block());
         synchronized (block) {
             if (block.nextValue == block.endValue) {
-                boolean isBusy = block.size > 0 && System.nanoTime() - block.startNanos < BUSY_BLOCK_NANOS;
+                boolean isBusy = block.size > 0 && platform.getNanos() - block.startNanos < BUSY_BLOCK_NANOS;
                 block.size = Math.clamp(isBusy ? block.size * 2L : block.size / 2, MIN_BLOCK_SIZE, MAX_BLOCK_SIZE);
                 block.nextValue = sequencer
                         .send(new SequencerRequest.AllocateSequence(sequenceId, block.size), cancellation)
                         .value();
                 block.endValue = block.nextValue + block.size;
-                block.startNanos = System.nanoTime();
+                block.startNanos = platform.getNanos();
             }
             return block.nextValue++;
         }

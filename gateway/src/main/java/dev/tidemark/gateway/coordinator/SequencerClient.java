@@ -6,7 +6,6 @@ import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.log.LeaderClient;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.TransportException;
@@ -23,10 +22,12 @@ final class SequencerClient {
     private static final Endpoint<SequencerRequest, SequencerResponse> SUBMIT_BULK =
             SequencerProtocol.SUBMIT.withLane(Lane.BULK);
 
-    private final LeaderClient leader;
+    private final LeaderCaller leader;
+    private final Platform platform;
 
-    SequencerClient(LeaderClient leader) {
+    SequencerClient(LeaderCaller leader, Platform platform) {
         this.leader = leader;
+        this.platform = platform;
     }
 
     /**
@@ -34,7 +35,7 @@ final class SequencerClient {
      * delivered without an answer, and an exception means that it was not delivered.
      */
     SequencerResponse sendOnce(SequencerRequest request, Cancellation cancellation) {
-        RetryPolicy retries = new RetryPolicy(cancellation);
+        RetryPolicy retries = new RetryPolicy(platform, cancellation);
         while (true) {
             cancellation.throwIfCancelled();
             try {
@@ -63,7 +64,7 @@ final class SequencerClient {
     /** Waits for {@code firstCall}, and repeats its {@code request}, which must be safe to repeat, until it takes effect. */
     SequencerResponse.Done finishCall(
             CompletableFuture<SequencerResponse> firstCall, SequencerRequest request, Cancellation cancellation) {
-        RetryPolicy retries = new RetryPolicy(cancellation);
+        RetryPolicy retries = new RetryPolicy(platform, cancellation);
         for (CompletableFuture<SequencerResponse> call = firstCall; ; call = startCall(request)) {
             try {
                 switch (cancellation.await(call)) {

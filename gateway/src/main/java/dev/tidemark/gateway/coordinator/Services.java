@@ -1,10 +1,11 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.Transport;
 import java.util.Set;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,18 +16,36 @@ import org.jspecify.annotations.Nullable;
  */
 record Services(
         long instanceId,
+        Platform platform,
+        RequestLimits limits,
         Transport transport,
+        LeaderCaller leader,
         ViewTracker views,
         SequencerClient sequencer,
         ReplicaChooser chooser,
         SequenceCache sequences,
-        Set<HistoryHold> holds,
-        Executor background) {
+        Set<HistoryHold> holds) {
+    static Services create(
+            int nodeId, Platform platform, RequestLimits limits, Transport transport, LeaderCaller leader) {
+        SequencerClient sequencer = new SequencerClient(leader, platform);
+        return new Services(
+                platform.generateRandom(),
+                platform,
+                limits,
+                transport,
+                leader,
+                new ViewTracker(leader, platform),
+                sequencer,
+                new ReplicaChooser(nodeId, platform),
+                new SequenceCache(sequencer, platform),
+                ConcurrentHashMap.newKeySet());
+    }
+
     ClusterSource openSource(
             Supplier<Cancellation> cancellation, Supplier<Catalog> catalog, @Nullable Integer replicaIndex) {
         return new ClusterSource(
                 transport,
-                new WorkerCall.Context(() -> views.getView().topology(), chooser, cancellation, replicaIndex),
+                new WorkerCall.Context(platform, () -> views.getView().topology(), chooser, cancellation, replicaIndex),
                 catalog);
     }
 }

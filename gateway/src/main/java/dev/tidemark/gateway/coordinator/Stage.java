@@ -29,16 +29,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams the updates of one large transaction into the log, invisible until it commits. Not thread-safe. */
 final class Stage {
-    private static final int CHUNK_BYTES = 256 << 10;
-    private static final int MAX_CHUNKS_IN_FLIGHT = 6;
 
-    /** Up to this many bytes travel in the commit request, which saves a replication round per attempt. */
-    private static final int MAX_FINAL_BYTES = 128 << 10;
+    private static final int MAX_CHUNKS_IN_FLIGHT = 6;
 
     private final SequencerClient sequencer;
     private final Supplier<Cancellation> cancellation;
     private final long id;
     private final int partitionCount;
+    private final int chunkBytes;
     private final ChunkBuffers buffers;
     private final Queue<PendingChunk> pendingChunks = new ArrayDeque<>();
     private final ReadSet newKeys = new ReadSet();
@@ -50,13 +48,14 @@ final class Stage {
 
     private record PendingChunk(SequencerRequest.AppendChunk request, CompletableFuture<SequencerResponse> call) {}
 
-    Stage(SequencerClient sequencer, long gatewayInstance, int partitionCount, Supplier<Cancellation> cancellation) {
-        this.sequencer = sequencer;
+    Stage(Services services, Supplier<Cancellation> cancellation) {
+        sequencer = services.sequencer();
         this.cancellation = cancellation;
-        this.partitionCount = partitionCount;
-        buffers = new ChunkBuffers(partitionCount, CHUNK_BYTES);
+        partitionCount = services.views().getView().topology().getPartitionCount();
+        chunkBytes = services.limits().chunkBytes();
+        buffers = new ChunkBuffers(partitionCount, chunkBytes);
         id = sequencer
-                .send(new SequencerRequest.OpenStage(gatewayInstance), cancellation.get())
+                .send(new SequencerRequest.OpenStage(services.instanceId()), cancellation.get())
                 .timestamp();
     }
 
@@ -105,9 +104,9 @@ final class Stage {
         return null;
     }
 
-    /** Waits until all but the last few updates are in the log. */
+    /** Waits until all but the last few updates are in the log. Those travel in the commit request, which saves a round. */
     void flush() {
-        flush(MAX_FINAL_BYTES);
+        flush(chunkBytes / 2);
     }
 
     CommitRequest.StageCommit createCommit() {
@@ -118,7 +117,7 @@ final class Stage {
     private void flush(int maxBufferedBytes) {
         if (buffers.getBufferedBytes() > maxBufferedBytes) {
             List<SequencerRequest.ChunkData> chunks = buffers.copyChunks();
-            int chunksPerRequest = (int) Math.max(1, (long) CHUNK_BYTES * chunks.size() / buffers.getBufferedBytes());
+            int chunksPerRequest = (int) Math.max(1, (long) chunkBytes * chunks.size() / buffers.getBufferedBytes());
             buffers.clear();
             Lists.partition(chunks, chunksPerRequest).forEach(this::send);
         }

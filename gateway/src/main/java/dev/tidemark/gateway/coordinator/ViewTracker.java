@@ -3,9 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
-import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.transport.TransportException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -24,7 +22,8 @@ final class ViewTracker implements AutoCloseable {
     /** An idle gateway stays close enough to the end of the log for its next write to be folded. */
     private static final long POLL_INTERVAL_MILLIS = 50;
 
-    private final LeaderClient leader;
+    private final LeaderCaller leader;
+    private final Platform platform;
     private final AtomicReference<ClusterView> view =
             new AtomicReference<>(new ClusterView(0, Catalog.INITIAL, Topology.UNINITIALIZED, 0));
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
@@ -33,8 +32,13 @@ final class ViewTracker implements AutoCloseable {
     /** Completed by the call after the one in flight, which may have started before its callers did. */
     private @Nullable CompletableFuture<ClusterView> nextRefresh;
 
-    ViewTracker(LeaderClient leader) {
+    ViewTracker(LeaderCaller leader, Platform platform) {
         this.leader = leader;
+        this.platform = platform;
+    }
+
+    /** Starts to refresh the view in the background. */
+    void startPolling() {
         poller.scheduleWithFixedDelay(this::startRefresh, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -44,14 +48,7 @@ final class ViewTracker implements AutoCloseable {
 
     /** Returns a view that includes everything committed before the call. */
     ClusterView refresh(Cancellation cancellation) {
-        RetryPolicy retries = new RetryPolicy(cancellation);
-        while (true) {
-            try {
-                return cancellation.await(startRefresh());
-            } catch (TransportException e) {
-                retries.waitBeforeRetry(e);
-            }
-        }
+        return new RetryPolicy(platform, cancellation).repeatUntilAnswered(this::startRefresh);
     }
 
     /** Refreshes the view if the leader answers. Without it the view is only older, which every caller tolerates. */

@@ -23,7 +23,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ final class WorkerCall {
 
     private final Context context;
     private final Sender sender;
-    private final int rotation = ThreadLocalRandom.current().nextInt();
+    private final int rotation;
     private final BlockingQueue<Attempt> finishedAttempts = new LinkedBlockingQueue<>();
     /** The page that each unfinished partition is waiting for. */
     private final Map<Integer, Page> pages = new HashMap<>();
@@ -59,6 +58,7 @@ final class WorkerCall {
      * @param replicaIndex the only replica of each partition to use, or null for any
      */
     record Context(
+            Platform platform,
             Supplier<Topology> topology,
             ReplicaChooser chooser,
             Supplier<Cancellation> cancellation,
@@ -72,6 +72,7 @@ final class WorkerCall {
     WorkerCall(Context context, Collection<Integer> partitions, boolean isBulk, Sender sender) {
         this.context = context;
         this.sender = sender;
+        rotation = (int) context.platform().generateRandom();
         this.isBulk = isBulk;
         partitions.forEach(partition -> pages.put(partition, new Page(new PartitionCursor(partition, Bytes.EMPTY))));
         dispatch(List.copyOf(pages.values()));
@@ -98,7 +99,8 @@ final class WorkerCall {
         context.cancellation().get().throwIfCancelled();
         try {
             return finishedAttempts.poll(
-                    Math.min(hedgeNanos - System.nanoTime(), CANCELLATION_POLL_NANOS), TimeUnit.NANOSECONDS);
+                    Math.min(hedgeNanos - context.platform().getNanos(), CANCELLATION_POLL_NANOS),
+                    TimeUnit.NANOSECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new SqlException(SqlState.ADMIN_SHUTDOWN, "the statement was interrupted");
@@ -154,15 +156,16 @@ final class WorkerCall {
                 || (!page.discardingNodeIds.isEmpty() && page.retries != null)) {
             throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: " + page.failureReason);
         }
-        page.retries =
-                page.retries == null ? new RetryPolicy(context.cancellation().get()) : page.retries;
+        page.retries = page.retries == null
+                ? new RetryPolicy(context.platform(), context.cancellation().get())
+                : page.retries;
         page.retries.waitBeforeRetry(
                 "no replica of partition " + page.cursor.partition() + " can answer: " + page.failureReason);
         page.failedNodeIds.clear();
     }
 
     private void hedgeSlowPages() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = context.platform().getNanos();
         if (nowNanos - hedgeNanos >= 0) {
             long delayNanos = getHedgeDelayNanos();
             List<Page> slowPages = pages.values().stream()
@@ -176,7 +179,7 @@ final class WorkerCall {
     }
 
     private void dispatch(List<Page> pendingPages) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = context.platform().getNanos();
         Map<Integer, List<Page>> pagesByNode = new HashMap<>();
         for (Page page : pendingPages) {
             int pageRotation = isBulk ? rotation + page.cursor.partition() : rotation;
@@ -199,7 +202,7 @@ final class WorkerCall {
                 .whenComplete((response, failure) -> {
                     attempt.response = response;
                     attempt.failure = failure instanceof CompletionException ? failure.getCause() : failure;
-                    attempt.endNanos = System.nanoTime();
+                    attempt.endNanos = context.platform().getNanos();
                     finishedAttempts.add(attempt);
                 });
     }

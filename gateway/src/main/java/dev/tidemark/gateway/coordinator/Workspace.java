@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TransactionHost;
 import dev.tidemark.commit.change.WorkingSet;
@@ -71,11 +72,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     Stage openStage() {
         Stage current = stage;
         if (current == null) {
-            current = new Stage(
-                    services.sequencer(),
-                    services.instanceId(),
-                    services.views().getView().topology().getPartitionCount(),
-                    state::getCancellation);
+            current = new Stage(services, state::getCancellation);
             stage = current;
             state.setStage(current);
         }
@@ -144,6 +141,11 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     @Override
+    public RequestLimits getLimits() {
+        return services.limits();
+    }
+
+    @Override
     public void stage(TableUpdate update) {
         openStage().add(update, live.getCatalog());
     }
@@ -169,7 +171,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
         hold.close();
         Stage current = stage;
         if (current != null && !stageCommitted) {
-            services.background().execute(() -> dropStage(current.getId()));
+            services.platform().runInBackground(() -> dropStage(current.getId()));
         }
     }
 
@@ -179,7 +181,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
         try {
             services.sequencer().send(request, new Cancellation());
         } catch (SqlException e) {
-            services.background().execute(() -> dropStage(stageId));
+            services.platform().runInBackground(() -> dropStage(stageId));
         }
     }
 

@@ -1,0 +1,17 @@
+package dev.tidemark.commit.change;
+
+/**
+ * The sizes at which a transaction changes its way of committing.
+ *
+ * @param maxRowCount the most rows that a commit request carries as reads, and again as changes
+ * @param maxBytes the same limit in bytes
+ * @param chunkBytes the size of a staged chunk
+ */
+public record RequestLimits(int maxRowCount, int maxBytes, int chunkBytes) {
+    /** Keeps the sequencer's time per request, and the replication time of an entry, to a few milliseconds. */
+    public static final RequestLimits DEFAULT = new RequestLimits(8192, 1 << 20, 256 << 10);
+
+    SizeBudget createBudget() {
+        return new SizeBudget(maxRowCount, maxBytes);
+    }
+}
