@@ -46,6 +46,12 @@
       <scope>runtime</scope>
       <optional>true</optional>
     </dependency>
+    <!-- The annotations on pgJDBC's classes; without them javac warns. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>4.4.0</version>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

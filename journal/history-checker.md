@@ -1,0 +1,37 @@
+# The history checker
+
+## Problem
+
+The promises concern every statement under every fault, so hand-picked invariants are not enough. The checker was written
+from the promises and the client-visible interface, without reading the server's source.
+
+## Replay instead of search
+
+A linearizability or cycle search (Knossos, Porcupine, Elle) needs no timestamps, but restricts the statements to
+registers or lists. The server reports each commit timestamp and promises that it is the serial position, so the checker
+takes that order as a claim and verifies it: replay in that order must give every answer, and the order must respect real
+time. That admits arbitrary SQL at linear cost.
+
+Real-time order needs no clock. Before sending, a session reads the highest timestamp that any session has received; its
+own timestamp must not be lower. The minimum of these bounds over the sessions is a frontier below which no event can
+arrive, so the replay runs during the load in bounded memory.
+
+## The reference engine
+
+SQLite is embedded and shares nothing with the server. Its semantics differ from PostgreSQL's in places, so the statements
+avoid those places (multi-row updates of a unique column, LIMIT without a total order, overflow), and a test runs 3,000
+random operations on PostgreSQL through the same checker.
+
+A constraint violation need not have a timestamp. It is then accepted if it reproduces in any state between the request's
+lower bound and the first commit that was sent after its response. The first version treated an error's timestamp as
+unique; it is not, because an error holds in the state at some other transaction's commit.
+
+## Faults from outside
+
+The server has no fault switches.
+
+| Need | Rejected | Chosen |
+|---|---|---|
+| Partitions | Packet filters need root and affect the whole machine | A TCP proxy per ordered pair of nodes, which holds bytes until the repair |
+| Slow or failed fsync, clock jumps | cgroups need root; a Java agent misses the syncs in RocksDB's native code | A preloaded C library, controlled through a mapped file |
+| Empty, old and corrupt disks | Acting on an existing cluster could destroy a user's data | The runner creates its own cluster in an empty directory |
