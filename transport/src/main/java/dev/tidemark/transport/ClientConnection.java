@@ -34,6 +34,7 @@ final class ClientConnection {
     private static final long PURGE_INTERVAL_MILLIS = 500;
 
     private final NodeAddress target;
+    private final NodeAddress route;
     private final Preamble preamble;
     private final @Nullable MutualTls tls;
     private final Bootstrap bootstrap;
@@ -52,13 +53,14 @@ final class ClientConnection {
     ClientConnection(
             NodeAddress target,
             Lane lane,
-            @Nullable MutualTls tls,
+            PeerOptions options,
             Bootstrap template,
             EventLoop eventLoop,
             LongAdder sentBytes) {
         this.target = target;
-        this.preamble = new Preamble(Preamble.PROTOCOL_VERSION, tls != null, lane);
-        this.tls = tls;
+        this.preamble = Preamble.create(options, lane);
+        this.tls = options.tls();
+        this.route = options.routes().getOrDefault(target, target);
         this.eventLoop = eventLoop;
         this.sentBytes = sentBytes;
         this.inbox = new Inbox<>(eventLoop, this::acceptCalls);
@@ -122,7 +124,7 @@ final class ClientConnection {
     }
 
     private void connect() {
-        ChannelFuture connecting = bootstrap.connect(target.host(), target.port());
+        ChannelFuture connecting = bootstrap.connect(route.host(), route.port());
         Channel created = connecting.channel();
         channel = created;
         closeReason = "the connection was closed";

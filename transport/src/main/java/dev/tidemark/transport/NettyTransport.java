@@ -24,7 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Transport} over TCP. Each lane has its own event loops and its own connection to each peer. A message is
@@ -36,7 +35,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     private static final long PREAMBLE_TIMEOUT_MILLIS = 10_000;
 
     private final NodeAddress localAddress;
-    private final @Nullable MutualTls tls;
+    private final PeerOptions options;
     private final HandlerRegistry registry = new HandlerRegistry();
     private final Bootstrap clientTemplate = new Bootstrap().channel(Sockets.getChannelType());
     private final HashedWheelTimer timer = new HashedWheelTimer(
@@ -50,9 +49,9 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
      * @param localAddress the address by which other nodes know this one
      * @param threadCount the event loops of the interactive lane; the other lanes get a fraction of it
      */
-    public NettyTransport(NodeAddress localAddress, int threadCount, @Nullable MutualTls tls) {
+    public NettyTransport(NodeAddress localAddress, int threadCount, PeerOptions options) {
         this.localAddress = localAddress;
-        this.tls = tls;
+        this.options = options;
         this.lanes = Stream.of(Lane.values())
                 .map(lane -> new LaneState(
                         Sockets.createEventLoopGroup("rpc-" + getLabel(lane), getThreadCount(lane, threadCount)),
@@ -63,7 +62,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
 
     /** Creates a transport without TLS that listens on {@code address}. */
     public static NettyTransport start(NodeAddress address) throws IOException {
-        NettyTransport transport = new NettyTransport(address, 2, null);
+        NettyTransport transport = new NettyTransport(address, 2, PeerOptions.PLAINTEXT);
         transport.listen(address.host());
         return transport;
     }
@@ -150,7 +149,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
                                 key -> new ClientConnection(
                                         target,
                                         lane,
-                                        tls,
+                                        options,
                                         clientTemplate,
                                         state.eventLoops().next(),
                                         state.sentBytes()));
@@ -167,7 +166,8 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     }
 
     private void acceptConnection(Channel channel, Preamble peer) {
-        Preamble own = new Preamble(Preamble.PROTOCOL_VERSION, tls != null, peer.lane());
+        Preamble own = Preamble.create(options, peer.lane());
+        MutualTls tls = options.tls();
         if (own.findIncompatibility(peer) != null) {
             channel.writeAndFlush(own.encode()).addListener(ChannelFutureListener.CLOSE);
             return;

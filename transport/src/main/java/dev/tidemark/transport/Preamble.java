@@ -1,10 +1,12 @@
 package dev.tidemark.transport;
 
 import com.google.common.base.Preconditions;
+import com.google.common.hash.Hashing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,16 +15,24 @@ import org.jspecify.annotations.Nullable;
  * The first message in each direction. The client waits for the server's preamble before it starts TLS or sends a
  * frame, which lets the server move the idle connection to the event loop of its lane.
  */
-record Preamble(int version, boolean encrypted, Lane lane) {
+record Preamble(int version, long clusterHash, boolean encrypted, Lane lane) {
     static final int PROTOCOL_VERSION = 1;
 
     private static final int MAGIC = 0x54444D4B;
-    private static final int ENCODED_BYTES = 8;
+    private static final int ENCODED_BYTES = 16;
+
+    static Preamble create(PeerOptions options, Lane lane) {
+        long clusterHash = Hashing.sha256()
+                .hashString(options.clusterName(), StandardCharsets.UTF_8)
+                .asLong();
+        return new Preamble(PROTOCOL_VERSION, clusterHash, options.tls() != null, lane);
+    }
 
     ByteBuf encode() {
         return Unpooled.buffer(ENCODED_BYTES)
                 .writeInt(MAGIC)
                 .writeShort(version)
+                .writeLong(clusterHash)
                 .writeBoolean(encrypted)
                 .writeByte(lane.ordinal());
     }
@@ -32,6 +42,9 @@ record Preamble(int version, boolean encrypted, Lane lane) {
     String findIncompatibility(Preamble peer) {
         if (peer.version != version) {
             return "the peer uses protocol version %d and this node uses %d".formatted(peer.version, version);
+        }
+        if (peer.clusterHash != clusterHash) {
+            return "the peer has another cluster name";
         }
         return peer.encrypted == encrypted ? null : "only one of the two nodes is configured with TLS";
     }
@@ -51,7 +64,8 @@ record Preamble(int version, boolean encrypted, Lane lane) {
             }
             Preconditions.checkArgument(
                     input.readableBytes() == ENCODED_BYTES && input.readInt() == MAGIC, "not a Tidemark node");
-            Preamble preamble = new Preamble(input.readShort(), input.readBoolean(), Lane.values()[input.readByte()]);
+            Preamble preamble = new Preamble(
+                    input.readShort(), input.readLong(), input.readBoolean(), Lane.values()[input.readByte()]);
             context.pipeline().remove(this);
             consumer.accept(preamble);
         }

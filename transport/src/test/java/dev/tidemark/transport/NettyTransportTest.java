@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -28,7 +29,7 @@ class NettyTransportTest {
     private static final Endpoint<Bytes, Bytes> ECHO = Endpoint.of("echo", Lane.BULK, Bytes.class, Bytes.class);
 
     private final NodeAddress serverAddress = TestPorts.allocateAddress();
-    private final NettyTransport client = new NettyTransport(TestPorts.allocateAddress(), 1, null);
+    private final NettyTransport client = new NettyTransport(TestPorts.allocateAddress(), 1, PeerOptions.PLAINTEXT);
     private NettyTransport server;
 
     @BeforeEach
@@ -133,10 +134,19 @@ class NettyTransportTest {
 
     @Test
     void closesConnectionsOfOtherProtocolsAndVersions() throws IOException {
-        byte[] otherVersion = ByteBufUtil.getBytes(new Preamble(99, false, Lane.CONTROL).encode());
+        byte[] otherVersion = ByteBufUtil.getBytes(new Preamble(99, 0, false, Lane.CONTROL).encode());
         assertThat(readUntilClosed(otherVersion)).hasSameSizeAs(otherVersion).isNotEqualTo(otherVersion);
-        assertThat(readUntilClosed("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8)))
+        assertThat(readUntilClosed("GET / HTTP/1.1\r\n".getBytes(StandardCharsets.UTF_8)))
                 .isEmpty();
+    }
+
+    @Test
+    void refusesNodesOfAnotherCluster() {
+        server.register(INCREMENT, value -> completedFuture(value + 1));
+        try (NettyTransport other =
+                new NettyTransport(TestPorts.allocateAddress(), 1, new PeerOptions("other", null, Map.of()))) {
+            assertTransportFailure(callIncrement(other, 1), "another cluster name", false);
+        }
     }
 
     private byte[] readUntilClosed(byte[] request) throws IOException {

@@ -2,9 +2,11 @@ package dev.tidemark.commit.cluster;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.transport.NodeAddress;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The nodes of the cluster and the placement of partitions.
@@ -27,6 +29,22 @@ public record Topology(long version, Map<Integer, Node> nodes, List<List<Integer
 
     public int getPartitionCount() {
         return replicas.size();
+    }
+
+    /** Returns the nodes that should have {@code role}, in the order of their ids. */
+    public List<Node> listNodes(Role role) {
+        return nodes.values().stream()
+                .filter(node -> node.roles().contains(role))
+                .sorted(Comparator.comparingInt(Node::id))
+                .toList();
+    }
+
+    /** Returns the partitions that node {@code nodeId} hosts or is copying. */
+    public List<Integer> listPartitions(int nodeId) {
+        return IntStream.range(0, replicas.size())
+                .filter(partition -> replicas.get(partition).contains(nodeId))
+                .boxed()
+                .toList();
     }
 
     /** Returns the partition of the row with {@code primaryKey}, in any table. */

@@ -20,7 +20,7 @@ public record ClusterReport(
         boolean balanced) {
     /** The last heartbeat of a node and its age. */
     public record NodeReport(Heartbeat heartbeat, long ageMillis) {
-        private static final long LIVENESS_TIMEOUT_MILLIS = 2_000;
+        static final long LIVENESS_TIMEOUT_MILLIS = 2_000;
 
         public boolean isLive() {
             return ageMillis < LIVENESS_TIMEOUT_MILLIS;

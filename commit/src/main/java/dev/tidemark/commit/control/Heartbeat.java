@@ -2,6 +2,7 @@ package dev.tidemark.commit.control;
 
 import dev.tidemark.commit.cluster.Topology;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +18,19 @@ public record Heartbeat(
         @Nullable GatewayStatus gateway) {
     public static final long INTERVAL_MILLIS = 200;
 
+    public Optional<PartitionStatus> findPartition(int partition) {
+        return partitions.stream()
+                .filter(status -> status.partition() == partition)
+                .findFirst();
+    }
+
     /**
      * The controller's answer.
      *
+     * @param logId identifies the log; it changes only if all log replicas lose their disks and found a new one
      * @param topology null if the node's version is current
      * @param truncationTimestamp the last timestamp that log replicas may discard
      * @param available whether every partition has a serving replica
      */
-    public record Response(@Nullable Topology topology, long truncationTimestamp, boolean available) {}
+    public record Response(String logId, @Nullable Topology topology, long truncationTimestamp, boolean available) {}
 }

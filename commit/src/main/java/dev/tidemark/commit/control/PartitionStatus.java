@@ -16,4 +16,8 @@ public record PartitionStatus(int partition, State state, long appliedTimestamp,
         CATCHING_UP,
         SERVING
     }
+
+    public boolean isServing() {
+        return state == State.SERVING;
+    }
 }

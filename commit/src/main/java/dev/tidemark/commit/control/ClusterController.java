@@ -1,0 +1,256 @@
+package dev.tidemark.commit.control;
+
+import com.google.common.base.Ticker;
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.cluster.Topology.Node;
+import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.control.ClusterReport.NodeReport;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.ControlRecord.RetentionAdvanced;
+import dev.tidemark.core.FailStop;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns heartbeats into control records. Every log replica has a controller, which acts only while its replica leads.
+ * One thread calls all methods, and calls {@link #tick} every {@link #TICK_MILLIS}.
+ */
+public final class ClusterController {
+    public static final long TICK_MILLIS = 100;
+
+    /** How long a silent gateway process keeps its stages and its history. */
+    static final long GATEWAY_TIMEOUT_MILLIS = 10_000;
+
+    /** After a longer gap between ticks this process was paused, and the silence of other nodes proves nothing. */
+    private static final long MAX_TICK_GAP_MILLIS = 2_000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterController.class);
+
+    private final ControlOptions options;
+    private final ControlledLog log;
+    private final Ticker ticker;
+    private final Retention retention;
+    private final Map<Integer, Receipt> receipts = new HashMap<>();
+
+    /** When each gateway process was last heard of, or first seen as the owner of a stage. */
+    private final Map<Long, Long> gatewayMillisByInstance = new HashMap<>();
+
+    private boolean leading;
+    private long leadingSinceMillis;
+    private long lastTickMillis;
+    private long truncationTimestamp;
+    private boolean available;
+    private CompletableFuture<?> topologyChange = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> replicaChange = CompletableFuture.completedFuture(null);
+
+    public ClusterController(ControlOptions options, ControlledLog log, Ticker ticker) {
+        this.options = options;
+        this.log = log;
+        this.ticker = ticker;
+        this.retention = new Retention(options);
+    }
+
+    /** Serves {@link ControlProtocol} and ticks, all on the single thread of {@code executor}. */
+    public void start(Transport transport, ScheduledExecutorService executor) {
+        transport.register(
+                ControlProtocol.HEARTBEAT,
+                heartbeat -> CompletableFuture.supplyAsync(() -> acceptHeartbeat(heartbeat), executor));
+        transport.register(
+                ControlProtocol.GET_REPORT, request -> CompletableFuture.supplyAsync(this::createReport, executor));
+        transport.register(
+                ControlProtocol.ASSIGN_ROLES,
+                request -> CompletableFuture.supplyAsync(() -> assignRoles(request), executor)
+                        .thenCompose(proposal -> proposal.thenApply(result -> Empty.INSTANCE)));
+        executor.scheduleWithFixedDelay(this::tickOrHalt, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    Heartbeat.Response acceptHeartbeat(Heartbeat heartbeat) {
+        Topology topology = getTopologyAsLeader();
+        Membership.checkConfiguration(topology, heartbeat.node());
+        receipts.put(heartbeat.node().id(), new Receipt(heartbeat, readMillis()));
+        if (heartbeat.gateway() != null) {
+            gatewayMillisByInstance.put(heartbeat.gateway().instanceId(), readMillis());
+        }
+        return new Heartbeat.Response(
+                log.getLogId(),
+                topology.version() > heartbeat.topologyVersion() ? topology : null,
+                truncationTimestamp,
+                available);
+    }
+
+    ClusterReport createReport() {
+        Topology topology = getTopologyAsLeader();
+        NodeHealth health = assessHealth();
+        return new ClusterReport(
+                topology,
+                log.getReplicas(),
+                health.reports(),
+                log.getState().lastTimestamp(),
+                Placement.isBalanced(topology, health, options.replicationFactor()));
+    }
+
+    CompletableFuture<?> assignRoles(ControlProtocol.AssignRoles request) {
+        boolean busy = !topologyChange.isDone();
+        Topology topology = getTopologyAsLeader();
+        NodeHealth health = assessHealth();
+        if (busy || health.leadingMillis() < NodeReport.LIVENESS_TIMEOUT_MILLIS) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the controller is not ready; retry");
+        }
+        changeTopology(
+                topology,
+                Membership.assignRoles(
+                        topology, health, options.replicationFactor(), request.nodeId(), request.roles()),
+                topology.replicas());
+        return topologyChange;
+    }
+
+    void tick() {
+        long nowMillis = readMillis();
+        updateLeadership(nowMillis);
+        // Read before the state, so that a change that has completed is reflected in the state.
+        boolean mayChangeTopology = topologyChange.isDone();
+        ClusterState state = log.getState();
+        boolean sampled = retention.addSample(nowMillis, state.lastTimestamp());
+        if (!leading) {
+            return;
+        }
+        NodeHealth health = assessHealth();
+        List<NodeAddress> logReplicas = log.getReplicas();
+        available = health.isAvailable(state.topology());
+        truncationTimestamp = Truncation.computeTimestamp(state.topology(), health, logReplicas.size());
+        if (mayChangeTopology) {
+            advanceTopology(state.topology(), health);
+        }
+        if (replicaChange.isDone()) {
+            advanceLogReplicas(logReplicas, Membership.computeLogReplicas(state.topology(), health, logReplicas));
+        }
+        if (sampled) {
+            dropAbandonedStages(state, nowMillis);
+            advanceRetention(state, health, nowMillis);
+        }
+    }
+
+    private void tickOrHalt() {
+        try {
+            tick();
+        } catch (RuntimeException | Error failure) {
+            FailStop.halt("the cluster controller failed", failure);
+        }
+    }
+
+    private void updateLeadership(long nowMillis) {
+        boolean wasLeading = leading;
+        leading = log.isLeading();
+        if (leading != wasLeading || nowMillis - lastTickMillis > MAX_TICK_GAP_MILLIS) {
+            leadingSinceMillis = nowMillis;
+            receipts.clear();
+            gatewayMillisByInstance.clear();
+        }
+        lastTickMillis = nowMillis;
+    }
+
+    private void advanceTopology(Topology topology, NodeHealth health) {
+        Map<Integer, Node> nodes = new TreeMap<>(topology.nodes());
+        receipts.forEach((nodeId, receipt) ->
+                nodes.putIfAbsent(nodeId, receipt.heartbeat().node()));
+        if (topology.getPartitionCount() > 0) {
+            changeTopology(topology, nodes, Placement.computeNext(topology, health, options.replicationFactor()));
+            return;
+        }
+        List<Integer> workers = nodes.values().stream()
+                .filter(node -> node.roles().contains(Role.WORKER))
+                .map(Node::id)
+                .toList();
+        if (workers.size() >= options.initialWorkerCount()) {
+            changeTopology(topology, nodes, Placement.createInitial(workers, options));
+        }
+    }
+
+    private void changeTopology(Topology current, Map<Integer, Node> nodes, List<List<Integer>> replicas) {
+        if (!nodes.equals(current.nodes()) || !replicas.equals(current.replicas())) {
+            Topology next = new Topology(current.version() + 1, nodes, replicas);
+            LOGGER.info("proposing {}", next);
+            topologyChange = log.propose(new ControlRecord.TopologyChanged(next));
+        }
+    }
+
+    private void advanceLogReplicas(List<NodeAddress> current, List<NodeAddress> next) {
+        if (!next.equals(current)) {
+            LOGGER.info("changing the log replicas from {} to {}", current, next);
+            replicaChange = log.changeReplicas(next).exceptionally(failure -> {
+                LOGGER.warn("cannot change the log replicas to {}: {}", next, failure.toString());
+                return null;
+            });
+        }
+    }
+
+    /** Dropping a stage is always safe: if its gateway is alive after all, the commit is refused and retryable. */
+    private void dropAbandonedStages(ClusterState state, long nowMillis) {
+        Set<Long> owners = new HashSet<>();
+        state.stages().forEach((stageId, stage) -> {
+            owners.add(stage.gatewayInstance());
+            long heardMillis = gatewayMillisByInstance.computeIfAbsent(stage.gatewayInstance(), instance -> nowMillis);
+            if (nowMillis - heardMillis >= GATEWAY_TIMEOUT_MILLIS) {
+                LOGGER.info("dropping stage {} because its gateway sends no heartbeats", stageId);
+                log.propose(new ControlRecord.StageDropped(stageId));
+            }
+        });
+        gatewayMillisByInstance.keySet().retainAll(owners);
+    }
+
+    private void advanceRetention(ClusterState state, NodeHealth health, long nowMillis) {
+        long oldestReadTimestamp = Long.MAX_VALUE;
+        for (NodeReport report : health.reports().values()) {
+            GatewayStatus gateway = report.heartbeat().gateway();
+            if (gateway != null && report.ageMillis() < GATEWAY_TIMEOUT_MILLIS) {
+                oldestReadTimestamp = Math.min(oldestReadTimestamp, gateway.oldestReadTimestamp());
+            }
+        }
+        boolean awaitsGateways = health.leadingMillis() < GATEWAY_TIMEOUT_MILLIS
+                && !state.topology().listNodes(Role.GATEWAY).stream().allMatch(node -> receipts.containsKey(node.id()));
+        RetentionAdvanced current = new RetentionAdvanced(state.since(), state.outcomesSince());
+        RetentionAdvanced next = retention.computeNext(current, nowMillis, oldestReadTimestamp);
+        if (!awaitsGateways && !next.equals(current)) {
+            log.propose(next);
+        }
+    }
+
+    private NodeHealth assessHealth() {
+        long nowMillis = readMillis();
+        Map<Integer, NodeReport> reports = new TreeMap<>();
+        receipts.forEach((nodeId, receipt) ->
+                reports.put(nodeId, new NodeReport(receipt.heartbeat(), nowMillis - receipt.millis())));
+        return new NodeHealth(reports, nowMillis - leadingSinceMillis, options.workerDownTimeout());
+    }
+
+    private Topology getTopologyAsLeader() {
+        if (leading != log.isLeading()) {
+            tick();
+        }
+        if (!leading) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "this node is not the log leader");
+        }
+        return log.getState().topology();
+    }
+
+    private long readMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(ticker.read());
+    }
+
+    private record Receipt(Heartbeat heartbeat, long millis) {}
+}

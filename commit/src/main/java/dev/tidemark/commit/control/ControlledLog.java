@@ -1,0 +1,24 @@
+package dev.tidemark.commit.control;
+
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.transport.NodeAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What the controller reads from and asks of the local log replica and its sequencer. No method blocks. */
+public interface ControlledLog {
+    boolean isLeading();
+
+    /** Returns the random id that the log got when it was founded. Called only on the leader. */
+    String getLogId();
+
+    ClusterState getState();
+
+    /** The future completes when {@link #getState} reflects {@code record}, or when the proposal has failed. */
+    CompletableFuture<?> propose(ControlRecord record);
+
+    List<NodeAddress> getReplicas();
+
+    CompletableFuture<?> changeReplicas(List<NodeAddress> replicas);
+}

@@ -1,0 +1,94 @@
+package dev.tidemark.commit.control;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.cluster.Topology.Node;
+import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.transport.NodeAddress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The rules by which nodes join the cluster and give up roles. */
+final class Membership {
+    private static final int MIN_LOG_REPLICA_COUNT = 3;
+
+    private Membership() {}
+
+    /** Refuses a node whose configuration contradicts what the topology records for its id or address. */
+    static void checkConfiguration(Topology topology, Node node) {
+        for (Node known : topology.nodes().values()) {
+            boolean sameId = known.id() == node.id();
+            boolean sameAddress = known.address().equals(node.address());
+            if (sameId && !sameAddress) {
+                throw createRefusal(
+                        "id %d belongs to the node at %s; set 'id' to an unused number", known.id(), known.address());
+            }
+            if (!sameId && sameAddress && !known.roles().isEmpty()) {
+                throw createRefusal(
+                        "%s belongs to node %d; set 'id' to %2$d or drain that node", known.address(), known.id());
+            }
+            if (sameId && !node.roles().containsAll(known.roles())) {
+                throw createRefusal(
+                        "node %d has the roles %s; add them to 'roles' or drain it", known.id(), known.roles());
+            }
+        }
+    }
+
+    /** Returns the nodes of {@code topology} after node {@code nodeId} is given {@code roles}. */
+    static Map<Integer, Node> assignRoles(
+            Topology topology, NodeHealth health, int replicationFactor, int nodeId, Set<Role> roles) {
+        Node node = topology.nodes().get(nodeId);
+        if (node == null) {
+            throw createRefusal("the cluster has no node %d", nodeId);
+        }
+        for (Role role : node.roles()) {
+            long otherLiveCount = topology.listNodes(role).stream()
+                    .filter(other -> other.id() != nodeId && health.isLive(other.id()))
+                    .count();
+            int requiredCount = switch (role) {
+                case GATEWAY -> 1;
+                case LOG ->
+                    Math.min(MIN_LOG_REPLICA_COUNT, topology.listNodes(role).size());
+                case WORKER -> replicationFactor;
+            };
+            if (!roles.contains(role) && otherLiveCount < requiredCount) {
+                throw createRefusal(
+                        "without node %d, %d live nodes would have the %s role and %d are required; add a node first",
+                        nodeId, otherLiveCount, role.name().toLowerCase(Locale.ROOT), requiredCount);
+            }
+        }
+        Map<Integer, Node> nodes = new TreeMap<>(topology.nodes());
+        nodes.put(nodeId, new Node(nodeId, node.address(), roles));
+        return nodes;
+    }
+
+    /**
+     * Returns the next Raft membership. Live nodes with the log role are added before drained ones are removed, and a
+     * founding replica that has never sent a heartbeat stays.
+     */
+    static List<NodeAddress> computeLogReplicas(Topology topology, NodeHealth health, List<NodeAddress> current) {
+        List<Node> logNodes = topology.listNodes(Role.LOG);
+        List<NodeAddress> next = new ArrayList<>(current);
+        logNodes.stream()
+                .filter(node -> health.isLive(node.id()) && !current.contains(node.address()))
+                .forEach(node -> next.add(node.address()));
+        if (next.size() == current.size()) {
+            next.removeIf(address -> hasAddress(topology.nodes().values(), address) && !hasAddress(logNodes, address));
+        }
+        return next;
+    }
+
+    private static boolean hasAddress(Collection<Node> nodes, NodeAddress address) {
+        return nodes.stream().anyMatch(node -> node.address().equals(address));
+    }
+
+    private static SqlException createRefusal(String format, Object... arguments) {
+        return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, format.formatted(arguments));
+    }
+}

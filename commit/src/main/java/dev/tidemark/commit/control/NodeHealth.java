@@ -1,0 +1,53 @@
+package dev.tidemark.commit.control;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.control.ClusterReport.NodeReport;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * What the heartbeats say about the nodes at one moment.
+ *
+ * @param reports the last heartbeat of each node that has sent one to this leader
+ * @param leadingMillis how long this leader has been receiving heartbeats, which is the silence of the other nodes
+ */
+record NodeHealth(Map<Integer, NodeReport> reports, long leadingMillis, Duration downTimeout) {
+    boolean isLive(int nodeId) {
+        NodeReport report = reports.get(nodeId);
+        return report != null && report.isLive();
+    }
+
+    /** Returns whether the node has been silent for so long that the cluster stops waiting for it. */
+    boolean isDown(int nodeId) {
+        NodeReport report = reports.get(nodeId);
+        return (report == null ? leadingMillis : report.ageMillis()) >= downTimeout.toMillis();
+    }
+
+    boolean isServing(int nodeId, int partition) {
+        return isLive(nodeId)
+                && findStatus(nodeId, partition)
+                        .filter(PartitionStatus::isServing)
+                        .isPresent();
+    }
+
+    long getDurableTimestamp(int nodeId, int partition) {
+        return findStatus(nodeId, partition)
+                .map(PartitionStatus::durableTimestamp)
+                .orElse(0L);
+    }
+
+    /** Returns whether every partition has a serving replica. */
+    boolean isAvailable(Topology topology) {
+        return topology.getPartitionCount() > 0
+                && IntStream.range(0, topology.getPartitionCount())
+                        .allMatch(partition -> topology.replicas().get(partition).stream()
+                                .anyMatch(nodeId -> isServing(nodeId, partition)));
+    }
+
+    private Optional<PartitionStatus> findStatus(int nodeId, int partition) {
+        return Optional.ofNullable(reports.get(nodeId))
+                .flatMap(report -> report.heartbeat().findPartition(partition));
+    }
+}

@@ -1,0 +1,180 @@
+package dev.tidemark.commit.control;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.control.ControlProtocol.AssignRoles;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.transport.NodeAddress;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class ClusterControllerTest {
+    private static final Duration SETTLE_TIME = ofSeconds(15);
+
+    @Test
+    void waitsForTheInitialWorkersAndPlacesThemInGroups() {
+        SimulatedCluster cluster = new SimulatedCluster(6, 3);
+        cluster.nodes.get(6).running = false;
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.getState().topology().version()).isZero();
+        cluster.nodes.get(6).running = true;
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.getState().topology().replicas())
+                .hasSize(12)
+                .containsOnly(List.of(1, 2, 3), List.of(4, 5, 6));
+        assertThat(cluster.controller.createReport().balanced()).isTrue();
+    }
+
+    @Test
+    void replicatesAgainOnlyAfterTheDownTimeoutAndRebalancesOnReturn() {
+        SimulatedCluster cluster = startCluster(4, 3);
+        cluster.nodes.get(4).running = false;
+        cluster.runFor(SimulatedCluster.DOWN_TIMEOUT.minusSeconds(1));
+        assertThat(cluster.listPartitionCounts()).containsExactly(9, 9, 9, 9);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.listPartitionCounts()).containsExactly(12, 12, 12, 0);
+        cluster.nodes.get(4).running = true;
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.listPartitionCounts()).containsExactly(9, 9, 9, 9);
+    }
+
+    @Test
+    void drainsANodeOnlyAfterAReplacementHasJoined() {
+        SimulatedCluster cluster = startCluster(3, 3);
+        assertThatThrownBy(() -> cluster.controller.assignRoles(new AssignRoles(1, Set.of())))
+                .hasMessageContaining("add a node first");
+        cluster.addNode(EnumSet.allOf(Role.class));
+        cluster.runFor(ofSeconds(1));
+        cluster.controller.assignRoles(new AssignRoles(1, Set.of()));
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.listPartitionCounts()).containsExactly(0, 12, 12, 12);
+        assertThat(cluster.getReplicas()).extracting(NodeAddress::port).containsExactlyInAnyOrder(2, 3, 4);
+    }
+
+    @Test
+    void refusesANodeThatReusesAnId() {
+        SimulatedCluster cluster = startCluster(3, 3);
+        Topology.Node duplicate = new Topology.Node(2, new NodeAddress("other", 1), EnumSet.allOf(Role.class));
+        assertThatThrownBy(() -> cluster.controller.acceptHeartbeat(new Heartbeat(duplicate, 0, List.of(), null)))
+                .hasMessageContaining("id 2 belongs to the node at node:2");
+    }
+
+    @Test
+    void keepsTheLogForAReplicaUntilItIsDown() {
+        SimulatedCluster cluster = startCluster(3, 3);
+        cluster.nodes.get(3).running = false;
+        cluster.runFor(SimulatedCluster.DOWN_TIMEOUT.minusSeconds(1));
+        assertThat(cluster.truncationTimestamp).isEqualTo(cluster.nodes.get(3).durableTimestamp);
+        cluster.nodes.get(2).checkpointing = false;
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.truncationTimestamp).isEqualTo(cluster.nodes.get(2).durableTimestamp);
+    }
+
+    @Test
+    void truncatesOnlyBelowCheckpointsThatSurviveAsManyFailuresAsTheLog() {
+        SimulatedCluster cluster = startCluster(3, 3);
+        cluster.nodes.get(3).running = false;
+        cluster.runFor(ofSeconds(1));
+        cluster.nodes.get(2).running = false;
+        cluster.runFor(SimulatedCluster.DOWN_TIMEOUT.multipliedBy(2));
+        assertThat(cluster.truncationTimestamp).isEqualTo(cluster.nodes.get(2).durableTimestamp);
+    }
+
+    @Test
+    void keepsHistoryForActiveReadsUpToTheLimit() {
+        SimulatedCluster cluster = startCluster(3, 3);
+        long readTimestamp = cluster.getState().lastTimestamp();
+        assertThat(readTimestamp - cluster.getState().since()).isBetween(5_000L, 7_000L);
+        cluster.nodes.get(2).oldestReadTimestamp = readTimestamp;
+        cluster.runFor(Retention.MAX_READ_HOLD);
+        assertThat(cluster.getState().since()).isEqualTo(readTimestamp);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.getState().since()).isGreaterThan(readTimestamp);
+    }
+
+    @Test
+    void keepsOutcomesThroughAJumpOfTheWallClock() {
+        SimulatedCluster cluster = startCluster(3, 3);
+        long commitTimestamp = cluster.getState().lastTimestamp();
+        cluster.advanceTimestamp(Duration.ofDays(1).toMillis());
+        cluster.runFor(SimulatedCluster.OUTCOME_RETENTION.minusSeconds(1));
+        assertThat(cluster.getState().outcomesSince()).isBetween(1L, commitTimestamp);
+        cluster.runFor(ofSeconds(4));
+        assertThat(cluster.getState().outcomesSince()).isGreaterThan(commitTimestamp);
+    }
+
+    @Test
+    void dropsTheStagesOfSilentGatewaysOnly() {
+        SimulatedCluster cluster = startCluster(3, 3);
+        cluster.propose(new ControlRecord.StageOpened(101, 1));
+        cluster.propose(new ControlRecord.StageOpened(102, 2));
+        cluster.nodes.get(2).running = false;
+        cluster.runFor(
+                Duration.ofMillis(ClusterController.GATEWAY_TIMEOUT_MILLIS).minusSeconds(2));
+        assertThat(cluster.getState().stages()).containsOnlyKeys(101L, 102L);
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.getState().stages()).containsOnlyKeys(101L);
+    }
+
+    @Test
+    void doesNotCountSilenceFromBeforeItsLeadership() {
+        SimulatedCluster cluster = startCluster(4, 3);
+        cluster.leading = false;
+        cluster.runFor(SimulatedCluster.DOWN_TIMEOUT.multipliedBy(2));
+        cluster.nodes.get(4).running = false;
+        cluster.leading = true;
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.listPartitionCounts()).containsExactly(9, 9, 9, 9);
+    }
+
+    @Property(tries = 40, seed = "1")
+    void convergesAfterRandomFailuresJoinsAndDrains(@ForAll long seed) {
+        Random random = new Random(seed);
+        SimulatedCluster cluster = startCluster(3 + random.nextInt(5), 3);
+        for (int event = 0; event < 12; event++) {
+            int nodeId = 1 + random.nextInt(cluster.nodes.size());
+            switch (random.nextInt(4)) {
+                case 0 -> cluster.addNode(EnumSet.of(Role.GATEWAY, Role.WORKER));
+                case 1 -> drainIfPermitted(cluster, nodeId);
+                default -> cluster.nodes.get(nodeId).running ^= true;
+            }
+            cluster.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 1_000 : 30_000)));
+        }
+        cluster.nodes.values().forEach(node -> node.running = true);
+        cluster.runFor(ofSeconds(45));
+        Topology topology = cluster.getState().topology();
+        assertThat(cluster.controller.createReport().balanced()).isTrue();
+        assertThat(topology.replicas()).allSatisfy(hosts -> assertThat(hosts).hasSize(3));
+        List<Integer> loads = topology.listNodes(Role.WORKER).stream()
+                .map(node -> topology.listPartitions(node.id()).size())
+                .toList();
+        assertThat(Collections.max(loads) - Collections.min(loads)).isLessThanOrEqualTo(1);
+    }
+
+    private static void drainIfPermitted(SimulatedCluster cluster, int nodeId) {
+        try {
+            cluster.controller.assignRoles(new AssignRoles(nodeId, Set.of()));
+        } catch (SqlException refusal) {
+            assertThat(refusal.getState()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+        }
+    }
+
+    private static SimulatedCluster startCluster(int nodeCount, int logCount) {
+        SimulatedCluster cluster = new SimulatedCluster(nodeCount, logCount);
+        cluster.runFor(SETTLE_TIME);
+        return cluster;
+    }
+}
