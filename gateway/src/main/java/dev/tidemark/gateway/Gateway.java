@@ -1,0 +1,157 @@
+package dev.tidemark.gateway;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.gateway.admission.Admission;
+import dev.tidemark.gateway.auth.ScramVerifier;
+import dev.tidemark.gateway.auth.UserDirectory;
+import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.monitor.GatewayMetrics;
+import dev.tidemark.gateway.monitor.SessionDirectory;
+import dev.tidemark.gateway.monitor.SessionRegistry;
+import dev.tidemark.gateway.monitor.SystemRelations;
+import dev.tidemark.gateway.plan.PlanCache;
+import dev.tidemark.gateway.session.ConnectionTask;
+import dev.tidemark.gateway.session.GatewayServices;
+import dev.tidemark.gateway.wire.ClientConnection;
+import dev.tidemark.log.LeaderClient;
+import dev.tidemark.sql.statement.Planner;
+import dev.tidemark.transport.Sockets;
+import dev.tidemark.transport.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** Accepts PostgreSQL connections, and serves each on its own virtual thread. */
+public final class Gateway implements AutoCloseable {
+    private static final int ACCEPT_BACKLOG = 4096;
+    private static final WriteBufferWaterMark OUTPUT_WATER_MARK = new WriteBufferWaterMark(64 << 10, 256 << 10);
+    private static final int MAX_READ_BYTES = 64 << 10;
+    private static final int CORES_PER_EVENT_LOOP = 4;
+
+    /** How long a stopping gateway lets pipelines and transactions finish. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+    /** How long it then waits for the sessions whose statements it has cancelled. */
+    private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(3);
+
+    private final GatewayServices services;
+    private final EventLoopGroup eventLoops;
+    private final ExecutorService sessionThreads = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("session-", 1).factory());
+    private final Channel listener;
+
+    private Gateway(InetSocketAddress listenAddress, GatewayServices services) {
+        this.services = services;
+        this.eventLoops = Sockets.createEventLoopGroup(
+                "gateway-io", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP));
+        ChannelFuture binding = createBootstrap().bind(listenAddress).awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            releaseThreads();
+            throw new UncheckedIOException(new IOException(
+                    "cannot listen for SQL connections on " + listenAddress + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause()));
+        }
+        this.listener = binding.channel();
+    }
+
+    /** Listens at once. Until the cluster is available, connections are refused with 57P03. */
+    public static Gateway start(
+            GatewayOptions options,
+            Coordinator coordinator,
+            Transport transport,
+            LeaderClient leader,
+            MeterRegistry meters) {
+        return start(options, Admission.createDefault(meters), coordinator, transport, leader, meters);
+    }
+
+    static Gateway start(
+            GatewayOptions options,
+            Admission admission,
+            Coordinator coordinator,
+            Transport transport,
+            LeaderClient leader,
+            MeterRegistry meters) {
+        SessionRegistry registry = new SessionRegistry(options.nodeId(), options.maxSessionCount(), meters);
+        SessionDirectory directory = new SessionDirectory(registry, transport, coordinator::getTopology);
+        UserDirectory users = new UserDirectory(options.initialUser());
+        SystemRelations systemRelations = SystemRelations.create(coordinator, directory, leader, users);
+        PlanCache planCache =
+                new PlanCache(new Planner(systemRelations.getObjects(), ScramVerifier::encodePassword), meters);
+        return new Gateway(
+                options.listenAddress(),
+                new GatewayServices(
+                        coordinator,
+                        planCache,
+                        admission,
+                        registry,
+                        directory,
+                        systemRelations,
+                        new GatewayMetrics(meters),
+                        users,
+                        options.tlsContext(),
+                        options.passwordRequired()));
+    }
+
+    private ServerBootstrap createBootstrap() {
+        return new ServerBootstrap()
+                .group(eventLoops)
+                .channel(Sockets.getServerChannelType())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, OUTPUT_WATER_MARK)
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES))
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        ClientConnection connection = new ClientConnection(channel);
+                        channel.pipeline().addLast(connection);
+                        sessionThreads.execute(new ConnectionTask(services, connection));
+                    }
+                });
+    }
+
+    public int getPort() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /** Stops listening, lets running pipelines and transactions finish for a few seconds, and then cancels the rest. */
+    @Override
+    public void close() {
+        if (sessionThreads.isShutdown()) {
+            return;
+        }
+        listener.close().awaitUninterruptibly();
+        sessionThreads.shutdown();
+        services.registry().startDraining();
+        if (!Uninterruptibles.awaitTerminationUninterruptibly(sessionThreads, DRAIN_TIMEOUT)) {
+            services.registry().terminateSessions();
+            Uninterruptibles.awaitTerminationUninterruptibly(sessionThreads, TERMINATION_TIMEOUT);
+        }
+        releaseThreads();
+    }
+
+    private void releaseThreads() {
+        // The quiet period lets the last messages of the sessions reach their sockets.
+        eventLoops
+                .shutdownGracefully(50, TERMINATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .awaitUninterruptibly();
+        services.registry().close();
+    }
+}

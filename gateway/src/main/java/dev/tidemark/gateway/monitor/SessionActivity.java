@@ -1,0 +1,224 @@
+package dev.tidemark.gateway.monitor;
+
+import com.google.common.base.Ascii;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.coordinator.Transaction;
+import dev.tidemark.gateway.wire.ClientConnection;
+import dev.tidemark.gateway.wire.ConnectionClosedException;
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timeout;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one session is doing, and the means to interrupt it. The session's thread updates it; any thread may read it, cancel
+ * the statement or terminate the session.
+ */
+public final class SessionActivity {
+    private static final SqlError STATEMENT_TIMEOUT =
+            SqlError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+    private static final SqlError USER_REQUEST =
+            SqlError.of(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+    private static final SqlError CLIENT_DISCONNECTED =
+            SqlError.of(SqlState.CONNECTION_FAILURE, "the client closed the connection");
+
+    private final String sessionId;
+    private final int processId;
+    private final int secretKey;
+    private final ClientConnection connection;
+    private final HashedWheelTimer timer;
+    private final long startMicros = getNowMicros();
+
+    private volatile String userName = "";
+    private volatile String applicationName = "";
+    private volatile Phase phase = Phase.STARTING;
+    private volatile @Nullable Transaction runningTransaction;
+    private volatile String statementText = "";
+    private volatile long statementStartMicros;
+    private volatile Cancellation cancellation = new Cancellation();
+    private volatile @Nullable SqlError terminationReason;
+    private @Nullable Timeout timeout;
+
+    /** The states of a session. */
+    public enum Phase {
+        STARTING,
+        IDLE,
+        IDLE_IN_TRANSACTION,
+        /** Working through a pipeline's messages, or waiting for the rest of them. */
+        PROCESSING,
+        WAITING_FOR_ADMISSION,
+        READING,
+        BUFFERING,
+        COMMITTING,
+        /** Sending rows, which may include computing them. */
+        SENDING;
+
+        public boolean isIdle() {
+            return this == STARTING || this == IDLE || this == IDLE_IN_TRANSACTION;
+        }
+    }
+
+    SessionActivity(
+            String sessionId, int processId, int secretKey, ClientConnection connection, HashedWheelTimer timer) {
+        this.sessionId = sessionId;
+        this.processId = processId;
+        this.secretKey = secretKey;
+        this.connection = connection;
+        this.timer = timer;
+        connection.addCloseListener(() -> {
+            // A write that has arrived runs to its end, but nobody can receive a query's rows.
+            if (phase == Phase.READING || phase == Phase.SENDING) {
+                cancellation.cancel(CLIENT_DISCONNECTED);
+            }
+        });
+    }
+
+    public static long getNowMicros() {
+        Instant now = Instant.now();
+        return TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(now.getNano());
+    }
+
+    public String getSessionId() {
+        return sessionId;
+    }
+
+    public int getProcessId() {
+        return processId;
+    }
+
+    public int getSecretKey() {
+        return secretKey;
+    }
+
+    public String getUserName() {
+        return userName;
+    }
+
+    boolean isAdmitted() {
+        return !userName.isEmpty();
+    }
+
+    void setUserName(String name) {
+        userName = name;
+    }
+
+    public Phase getPhase() {
+        return phase;
+    }
+
+    /** {@code transaction} is the one whose progress describes the phase. */
+    public void setPhase(Phase newPhase, @Nullable Transaction transaction) {
+        runningTransaction = transaction;
+        phase = newPhase;
+    }
+
+    /** The cancellation is replaced only after it has fired, so a portal that is resumed later still observes it. */
+    public Cancellation getCancellation() {
+        return cancellation;
+    }
+
+    /** Leaves the idle state. A cancellation that arrived too late for the last pipeline does not affect this one. */
+    public void beginPipeline(long statementTimeoutMillis) {
+        if (cancellation.isCancelled()) {
+            cancellation = new Cancellation();
+        }
+        phase = Phase.PROCESSING;
+        startStatementTimer(statementTimeoutMillis);
+        checkNotTerminated();
+    }
+
+    public void endPipeline(boolean inTransactionBlock, String application) {
+        applicationName = application;
+        phase = inTransactionBlock ? Phase.IDLE_IN_TRANSACTION : Phase.IDLE;
+    }
+
+    /** Returns the start time, which is the statement's value of {@code now()}. */
+    public long beginStatement(String visibleText) {
+        long nowMicros = getNowMicros();
+        statementText = visibleText;
+        statementStartMicros = nowMicros;
+        return nowMicros;
+    }
+
+    /** Replaces the session's timer by one that cancels the statement. A timeout of 0 disables it. */
+    public void startStatementTimer(long timeoutMillis) {
+        stopTimer();
+        if (timeoutMillis > 0) {
+            Cancellation target = cancellation;
+            timeout = timer.newTimeout(_ -> cancel(target, STATEMENT_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Replaces the session's timer by one that terminates the session. A timeout of 0 disables it. */
+    public void startTerminationTimer(long timeoutMillis, SqlError reason) {
+        stopTimer();
+        if (timeoutMillis > 0) {
+            timeout = timer.newTimeout(_ -> terminate(reason), timeoutMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    public void stopTimer() {
+        if (timeout != null) {
+            timeout.cancel();
+            timeout = null;
+        }
+    }
+
+    /** Cancels the running statement, and returns false if there is none. */
+    boolean cancelStatement() {
+        Cancellation target = cancellation;
+        if (phase.isIdle()) {
+            return false;
+        }
+        cancel(target, USER_REQUEST);
+        return true;
+    }
+
+    /** Cancels the running statement and ends the session with {@code reason}. */
+    void terminate(SqlError reason) {
+        terminationReason = reason;
+        cancel(cancellation, reason);
+        connection.closeAfterTimeout();
+    }
+
+    public void checkNotTerminated() {
+        SqlError reason = terminationReason;
+        if (reason != null) {
+            throw new ConnectionClosedException(reason);
+        }
+    }
+
+    public void checkConnected() {
+        if (connection.isClosed()) {
+            throw new ConnectionClosedException();
+        }
+    }
+
+    void wakeUp() {
+        connection.wakeUp();
+    }
+
+    SessionReport createReport(int nodeId) {
+        Transaction transaction = runningTransaction;
+        return new SessionReport(
+                sessionId,
+                nodeId,
+                processId,
+                userName,
+                applicationName,
+                connection.getClientAddress(),
+                startMicros,
+                phase,
+                Ascii.truncate(statementText, SessionReport.MAX_STATEMENT_LENGTH, "..."),
+                statementStartMicros,
+                transaction == null ? null : transaction.getProgress());
+    }
+
+    private void cancel(Cancellation target, SqlError reason) {
+        target.cancel(reason);
+        connection.wakeUp();
+    }
+}

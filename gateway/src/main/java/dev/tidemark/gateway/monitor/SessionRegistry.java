@@ -1,0 +1,145 @@
+package dev.tidemark.gateway.monitor;
+
+import com.google.common.base.Preconditions;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.wire.ClientConnection;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The connections of one gateway. Any thread may call it. */
+public final class SessionRegistry implements AutoCloseable {
+    public static final SqlError SHUTDOWN =
+            SqlError.of(SqlState.ADMIN_SHUTDOWN, "terminating connection because the gateway is stopping");
+
+    /** A process id is the node id followed by this many bits, so that any gateway can route a CancelRequest. */
+    private static final int SEQUENCE_BITS = 20;
+
+    /** The connections above the session limit, for cancel requests and for clients that are told about the limit. */
+    private static final int SPARE_CONNECTION_COUNT = 1_000;
+
+    private static final long TIMER_TICK_MILLIS = 10;
+
+    private final int nodeId;
+    private final int maxSessionCount;
+    private final SecureRandom random = new SecureRandom();
+
+    private final HashedWheelTimer timer = new HashedWheelTimer(
+            new DefaultThreadFactory("gateway-timer", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS);
+    private final Map<Integer, SessionActivity> connections = new ConcurrentHashMap<>();
+    private final AtomicLong connectionSequence = new AtomicLong();
+    private final Semaphore sessionSlots;
+    private volatile boolean draining;
+
+    public SessionRegistry(int nodeId, int maxSessionCount, MeterRegistry meters) {
+        Preconditions.checkArgument(
+                maxSessionCount > 0 && maxSessionCount <= 1 << (SEQUENCE_BITS - 1),
+                "maxSessionCount %s is out of range",
+                maxSessionCount);
+        this.nodeId = nodeId;
+        this.maxSessionCount = maxSessionCount;
+        this.sessionSlots = new Semaphore(maxSessionCount);
+        Gauge.builder("tidemark.gateway.sessions", sessionSlots, slots -> maxSessionCount - slots.availablePermits())
+                .register(meters);
+    }
+
+    /** Returns whether the node {@code candidateId} may have issued {@code processId}. */
+    static boolean isIssuedBy(int processId, int candidateId) {
+        return createProcessId(candidateId, processId) == processId;
+    }
+
+    private static int createProcessId(int issuerId, long sequence) {
+        return (issuerId << SEQUENCE_BITS | (int) (sequence & ((1 << SEQUENCE_BITS) - 1))) & Integer.MAX_VALUE;
+    }
+
+    int getNodeId() {
+        return nodeId;
+    }
+
+    public SessionActivity registerConnection(ClientConnection connection) {
+        if (connections.size() >= maxSessionCount + SPARE_CONNECTION_COUNT) {
+            throw createTooManyConnections();
+        }
+        while (true) {
+            long sequence = connectionSequence.incrementAndGet();
+            SessionActivity activity = new SessionActivity(
+                    createSessionId(sequence), createProcessId(nodeId, sequence), random.nextInt(), connection, timer);
+            if (connections.putIfAbsent(activity.getProcessId(), activity) == null) {
+                return activity;
+            }
+        }
+    }
+
+    /** The random part keeps ids unique across restarts, and keeps one user from guessing and fencing another's session. */
+    private String createSessionId(long sequence) {
+        return nodeId + "-" + Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX) + "-" + sequence;
+    }
+
+    /** Makes an authenticated connection a session, or throws 53300. */
+    public void admitSession(SessionActivity activity, String userName) {
+        if (!sessionSlots.tryAcquire()) {
+            throw createTooManyConnections();
+        }
+        activity.setUserName(userName);
+    }
+
+    public void unregisterConnection(SessionActivity activity) {
+        activity.stopTimer();
+        if (activity.isAdmitted()) {
+            sessionSlots.release();
+        }
+        connections.remove(activity.getProcessId());
+    }
+
+    Stream<SessionActivity> streamSessions() {
+        return connections.values().stream().filter(SessionActivity::isAdmitted);
+    }
+
+    @Nullable
+    SessionActivity findConnection(int processId) {
+        return connections.get(processId);
+    }
+
+    public boolean isDraining() {
+        return draining;
+    }
+
+    /** Makes every session end as soon as it is idle outside a transaction. */
+    public void startDraining() {
+        draining = true;
+        for (SessionActivity activity : connections.values()) {
+            if (activity.isAdmitted()) {
+                activity.wakeUp();
+            } else {
+                activity.terminate(SHUTDOWN);
+            }
+        }
+    }
+
+    /** Cancels every statement and ends every session. */
+    public void terminateSessions() {
+        connections.values().forEach(activity -> activity.terminate(SHUTDOWN));
+    }
+
+    @Override
+    public void close() {
+        timer.stop();
+    }
+
+    private SqlException createTooManyConnections() {
+        return new SqlException(
+                SqlState.TOO_MANY_CONNECTIONS,
+                "too many clients already: this gateway's limit is " + maxSessionCount + " sessions");
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tidemark.gateway.monitor;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.gateway.coordinator.CommitReport;
+import dev.tidemark.gateway.coordinator.Progress;
+import dev.tidemark.sql.catalog.SystemObject;
+import java.util.List;
+import java.util.function.Function;
+
+/** The sessions and running statements of all gateways. Only administrators see or interrupt those of other users. */
+final class SessionRelations {
+    private final SessionDirectory directory;
+
+    SessionRelations(SessionDirectory directory) {
+        this.directory = directory;
+    }
+
+    void defineRelations(SystemRelations relations) {
+        relations.defineTable(
+                "sessions",
+                "session_id text, node_id int4, pid int4, user_name text, application_name text, client_address text,"
+                        + " connected_at timestamptz, state text, last_statement text",
+                request -> listSessions(request, false, SessionRelations::formatSession));
+        relations.defineTable(
+                "statements",
+                "session_id text, node_id int4, user_name text, started_at timestamptz, phase text, attempts int4,"
+                        + " rows_scanned int8, updates_caught_up int8, reservations int4, staged_chunks int8, statement text",
+                request -> listSessions(request, true, SessionRelations::formatStatement));
+        defineInterrupt(relations, "cancel_statement", false);
+        defineInterrupt(relations, "terminate_session", true);
+        relations.defineRelation(
+                new SystemObject.Table(
+                        "pg_catalog", "pg_settings", SystemRelations.parseColumns("name text, setting text")),
+                request -> request.settings().listRows());
+    }
+
+    private void defineInterrupt(SystemRelations relations, String name, boolean terminate) {
+        relations.defineFunction(
+                name,
+                "interrupted bool",
+                request -> List.of(Row.of(directory.interruptSession(
+                        new SessionDirectory.Interrupt.ById(
+                                request.getTextArgument(), request.getVisibleUser(), terminate),
+                        request.getCancellation()))));
+    }
+
+    private List<Row> listSessions(
+            SystemRelations.Request request, boolean activeOnly, Function<SessionReport, Row> formatter) {
+        return directory
+                .listSessions(
+                        new SessionDirectory.ListRequest(request.getVisibleUser(), activeOnly),
+                        request.getCancellation())
+                .stream()
+                .map(formatter)
+                .toList();
+    }
+
+    private static Row formatSession(SessionReport session) {
+        return Row.of(
+                session.sessionId(),
+                (long) session.nodeId(),
+                (long) session.processId(),
+                session.userName(),
+                session.applicationName(),
+                session.clientAddress(),
+                session.startMicros(),
+                session.phase().isIdle() ? SystemRelations.formatConstant(session.phase()) : "active",
+                session.statementText());
+    }
+
+    private static Row formatStatement(SessionReport session) {
+        Progress progress = session.progress();
+        CommitReport.Statistics work =
+                progress == null ? new CommitReport.Statistics(0, 0, 0, 0, 0, 0) : progress.statistics();
+        Enum<?> phase =
+                progress == null || progress.phase() == Progress.Phase.IDLE ? session.phase() : progress.phase();
+        return Row.of(
+                session.sessionId(),
+                (long) session.nodeId(),
+                session.userName(),
+                session.statementStartMicros() == 0 ? null : session.statementStartMicros(),
+                SystemRelations.formatConstant(phase),
+                (long) work.attemptCount(),
+                work.scannedRowCount(),
+                work.caughtUpUpdateCount(),
+                (long) work.reservationCount(),
+                work.stagedChunkCount(),
+                session.statementText());
+    }
+}

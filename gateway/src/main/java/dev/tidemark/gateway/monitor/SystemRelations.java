@@ -1,0 +1,103 @@
+package dev.tidemark.gateway.monitor;
+
+import com.google.common.base.Splitter;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.gateway.auth.UserDirectory;
+import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.settings.SessionSettings;
+import dev.tidemark.log.LeaderClient;
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.catalog.SystemObject;
+import dev.tidemark.sql.catalog.UserDefinition;
+import dev.tidemark.sql.value.TypeNames;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The relations that a gateway computes: their definitions for the planner, and their rows. It is immutable once created. */
+public final class SystemRelations {
+    private static final String SCHEMA = "tidemark";
+
+    private final List<SystemObject> objects = new ArrayList<>();
+    private final Map<String, Function<Request, List<Row>>> readers = new HashMap<>();
+
+    /** One read of a relation by a session. */
+    public record Request(Row arguments, SessionActivity activity, UserDefinition.Role role, SessionSettings settings) {
+        String getTextArgument() {
+            if (!(arguments.get(0) instanceof String text)) {
+                throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "the argument must not be null");
+            }
+            return text;
+        }
+
+        /** Returns the only user whose sessions the reader may see and interrupt, or null for all. */
+        @Nullable
+        String getVisibleUser() {
+            return role == UserDefinition.Role.ADMINISTRATOR ? null : activity.getUserName();
+        }
+
+        Cancellation getCancellation() {
+            return activity.getCancellation();
+        }
+    }
+
+    private SystemRelations() {}
+
+    public static SystemRelations create(
+            Coordinator coordinator, SessionDirectory directory, LeaderClient leader, UserDirectory users) {
+        SystemRelations relations = new SystemRelations();
+        new OutcomeRelations(coordinator).defineRelations(relations);
+        new SessionRelations(directory).defineRelations(relations);
+        new ClusterRelations(coordinator, leader, users).defineRelations(relations);
+        return relations;
+    }
+
+    public List<SystemObject> getObjects() {
+        return List.copyOf(objects);
+    }
+
+    public List<Row> readRelation(String qualifiedName, Request request) {
+        return Objects.requireNonNull(readers.get(qualifiedName), qualifiedName).apply(request);
+    }
+
+    /** Defines a table in the schema {@code tidemark}. {@code columns} is a list such as {@code "id int4, name text"}. */
+    void defineTable(String name, String columns, Function<Request, List<Row>> reader) {
+        defineRelation(new SystemObject.Table(SCHEMA, name, parseColumns(columns)), reader);
+    }
+
+    /** Defines a function of one text argument, as {@link #defineTable} does a table. */
+    void defineFunction(String name, String columns, Function<Request, List<Row>> reader) {
+        defineRelation(
+                new SystemObject.TableFunction(SCHEMA, name, List.of(SqlType.TEXT), parseColumns(columns)), reader);
+    }
+
+    void defineRelation(SystemObject object, Function<Request, List<Row>> reader) {
+        objects.add(object);
+        readers.put(object.getQualifiedName(), reader);
+    }
+
+    /** Defines a view or macro, which the planner expands. */
+    void defineObject(SystemObject object) {
+        objects.add(object);
+    }
+
+    static List<ResultColumn> parseColumns(String columns) {
+        return Splitter.on(", ").withKeyValueSeparator(' ').split(columns).entrySet().stream()
+                .map(column -> new ResultColumn(column.getKey(), TypeNames.resolveType(column.getValue(), List.of())))
+                .toList();
+    }
+
+    /** Returns the text of an enum constant in a view. */
+    static String formatConstant(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,62 @@
+package dev.tidemark.gateway.plan;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.statement.PlannedStatement;
+import dev.tidemark.sql.syntax.ParsedStatement;
+import dev.tidemark.sql.syntax.StatementKind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement with all the work done that does not depend on its parameters. It is immutable, so sessions may share it.
+ *
+ * @param executables the plans that the coordinator runs: several for TRUNCATE, none for DDL and session commands
+ * @param localQuery present if the gateway can evaluate the statement by itself
+ * @param settingChanges the name, value and locality of each {@code set_config} call
+ */
+public record CompiledStatement(
+        ParsedStatement parsed,
+        PlannedStatement planned,
+        long catalogVersion,
+        List<ExecutablePlan> executables,
+        @Nullable LocalQuery localQuery,
+        List<Evaluator[]> settingChanges) {
+    static CompiledStatement compile(ParsedStatement parsed, PlannedStatement planned, Catalog catalog) {
+        List<ExecutablePlan> executables = listPlans(planned.action()).stream()
+                .map(plan -> ExecutablePlan.compile(plan, catalog))
+                .toList();
+        if (!(planned.action() instanceof Action.Query query)) {
+            return new CompiledStatement(parsed, planned, catalog.version(), executables, null, List.of());
+        }
+        List<Evaluator[]> settingChanges = query.settingChanges().stream()
+                .map(change -> ExpressionCompiler.compileAll(List.of(change.name(), change.value(), change.local())))
+                .toList();
+        LocalQuery localQuery = query.asOf() == null ? LocalQuery.tryCompile(query.plan()) : null;
+        return new CompiledStatement(parsed, planned, catalog.version(), executables, localQuery, settingChanges);
+    }
+
+    private static List<? extends StatementPlan> listPlans(Action action) {
+        return switch (action) {
+            case Action.Query query -> List.of(query.plan());
+            case Action.Write write -> List.of(write.plan());
+            case Action.Truncate truncate -> truncate.plans();
+            case Action.CopyIn copy -> List.of(copy.plan());
+            case Action.CopyOut copy -> List.of(copy.plan());
+            case Action.Explain explain -> explain.analyze() ? listPlans(explain.action()) : List.of();
+            case Action.Subscribe _, Action.Ddl _, Action.Session _ -> List.of();
+        };
+    }
+
+    public Action getAction() {
+        return planned.action();
+    }
+
+    public StatementKind getKind() {
+        return parsed.kind();
+    }
+}

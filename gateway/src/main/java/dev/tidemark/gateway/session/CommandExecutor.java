@@ -1,0 +1,138 @@
+package dev.tidemark.gateway.session;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.settings.SessionSettings;
+import dev.tidemark.gateway.settings.Setting;
+import dev.tidemark.gateway.transaction.TransactionMachine;
+import dev.tidemark.sql.syntax.SessionCommand;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements that concern only the session: transaction control, settings and prepared statements. */
+final class CommandExecutor {
+    private final TransactionMachine machine;
+    private final SessionSettings settings;
+    private final StatementStore store;
+    private final StatementPreparer preparer;
+    private final ResultWriter results;
+
+    CommandExecutor(
+            TransactionMachine machine,
+            SessionSettings settings,
+            StatementStore store,
+            StatementPreparer preparer,
+            ResultWriter results) {
+        this.machine = machine;
+        this.settings = settings;
+        this.store = store;
+        this.preparer = preparer;
+        this.results = results;
+    }
+
+    void executeCommand(SessionCommand command, Portal portal, int maxRowCount) {
+        String tag = portal.getPlan().parsed().commandTag();
+        switch (command) {
+            case SessionCommand.Begin(SessionCommand.TransactionModes modes) -> {
+                machine.begin();
+                applyModes(modes, false);
+            }
+            case SessionCommand.Commit(boolean chain) -> tag = endTransaction(true, chain);
+            case SessionCommand.Rollback(boolean chain) -> tag = endTransaction(false, chain);
+            case SessionCommand.Savepoint(String name) -> machine.createSavepoint(name);
+            case SessionCommand.ReleaseSavepoint(String name) -> machine.releaseSavepoint(name);
+            case SessionCommand.RollbackToSavepoint(String name) -> machine.rollBackToSavepoint(name);
+            case SessionCommand.Show(String name) -> {
+                machine.answerQueue();
+                results.sendRows(
+                        portal,
+                        showSetting(name),
+                        maxRowCount,
+                        settings.getValues().zone());
+                return;
+            }
+            default -> {
+                machine.answerQueue();
+                changeSession(command);
+            }
+        }
+        results.sendCompletion(portal, tag);
+    }
+
+    private void changeSession(SessionCommand command) {
+        switch (command) {
+            case SessionCommand.SetTransaction set -> applyModes(set.modes(), set.sessionDefault());
+            case SessionCommand.SetSetting set -> settings.setValue(set.name(), set.value(), set.local());
+            case SessionCommand.ResetAll _ -> settings.resetAll();
+            case SessionCommand.Prepare prepare ->
+                store.addStatement(
+                        prepare.name(),
+                        preparer.prepareParsed(
+                                prepare.statement(), prepare.parameterTypes(), StatementPreparer.NO_OIDS));
+            case SessionCommand.Deallocate deallocate -> deallocateStatement(deallocate.name());
+            case SessionCommand.Close close -> closePortal(close.name());
+            case SessionCommand.Discard(boolean all) when all -> discardAll();
+            case SessionCommand.Discard _, SessionCommand.NoOperation _ -> {}
+            default -> throw new IllegalStateException("not a command that changes the session: " + command);
+        }
+    }
+
+    private String endTransaction(boolean commit, boolean chain) {
+        if (chain) {
+            machine.requireTransactionBlock("AND CHAIN");
+        }
+        boolean readOnly = settings.getValues().readOnly();
+        boolean committed = commit && machine.commit();
+        if (!commit) {
+            machine.rollBack();
+        }
+        store.closePortals();
+        if (chain) {
+            machine.begin();
+            applyModes(new SessionCommand.TransactionModes(null, readOnly), false);
+        }
+        return committed ? "COMMIT" : "ROLLBACK";
+    }
+
+    /** The isolation level needs no action, because every transaction is strictly serializable. */
+    private void applyModes(SessionCommand.TransactionModes modes, boolean sessionDefault) {
+        Boolean readOnly = modes.readOnly();
+        if (readOnly != null) {
+            Setting setting = sessionDefault ? Setting.DEFAULT_TRANSACTION_READ_ONLY : Setting.TRANSACTION_READ_ONLY;
+            settings.setValue(setting.getKey(), readOnly.toString(), !sessionDefault);
+        }
+    }
+
+    private List<Row> showSetting(String name) {
+        return name.equals("all") ? settings.listRows() : List.of(Row.of(settings.getValue(name)));
+    }
+
+    private void deallocateStatement(@Nullable String name) {
+        if (name == null) {
+            store.removeNamedStatements();
+        } else {
+            store.getStatement(name);
+            store.removeStatement(name);
+        }
+    }
+
+    private void closePortal(@Nullable String name) {
+        if (name == null) {
+            store.closePortals();
+        } else {
+            store.getPortal(name);
+            store.closePortal(name);
+        }
+    }
+
+    private void discardAll() {
+        if (machine.isInTransactionBlock()) {
+            throw new SqlException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+        }
+        store.closePortals();
+        store.removeNamedStatements();
+        settings.resetAll();
+    }
+}

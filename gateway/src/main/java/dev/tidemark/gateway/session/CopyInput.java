@@ -1,0 +1,117 @@
+package dev.tidemark.gateway.session;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.gateway.admission.MemoryAccount;
+import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.transaction.ClientInput;
+import dev.tidemark.gateway.wire.ConnectionClosedException;
+import dev.tidemark.gateway.wire.FrontendMessage;
+import dev.tidemark.gateway.wire.FrontendMessage.Signal;
+import dev.tidemark.gateway.wire.MessageReader;
+import dev.tidemark.sql.copy.CopyReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of COPY FROM STDIN. A small COPY is received whole before it runs, so that it holds no capacity while its client
+ * is slow and commits like an INSERT. A large one is read as the coordinator consumes it.
+ */
+final class CopyInput implements ClientInput {
+    private static final int MAX_PREFETCH_BYTES = 4 << 20;
+    private static final int CHUNK_OVERHEAD_BYTES = 32;
+    private static final int MIN_BATCH_ROWS = 1024;
+
+    private final MessageReader reader;
+    private final CopyReader format;
+    private final Runnable interruptCheck;
+    private final Queue<byte[]> chunks = new ArrayDeque<>();
+    private boolean complete;
+    private boolean finished;
+
+    CopyInput(MessageReader reader, CopyReader format, SessionActivity activity) {
+        this.reader = reader;
+        this.format = format;
+        this.interruptCheck = () -> activity.getCancellation().throwIfCancelled();
+    }
+
+    /** Receives data until its end or the prefetch limit, and returns its size. The caller accounts for it from then on. */
+    long prefetch(MemoryAccount memory) {
+        long reservedBytes = 0;
+        try {
+            for (byte[] chunk; reservedBytes < MAX_PREFETCH_BYTES && (chunk = receiveChunk()) != null; ) {
+                memory.reserve(chunk.length + CHUNK_OVERHEAD_BYTES);
+                reservedBytes += chunk.length + CHUNK_OVERHEAD_BYTES;
+                chunks.add(chunk);
+            }
+            return reservedBytes;
+        } finally {
+            memory.release(reservedBytes);
+        }
+    }
+
+    /** Discards the rest of the data. A resubmitted COPY gets its first outcome without reading it. */
+    void skipRemaining() {
+        while (!complete) {
+            receiveChunk();
+        }
+    }
+
+    @Override
+    public boolean isComplete() {
+        return complete;
+    }
+
+    @Override
+    public @Nullable List<Update> next() {
+        if (finished) {
+            return null;
+        }
+        List<Update> batch = new ArrayList<>();
+        Consumer<Row> collector = row -> batch.add(new Update(row, 1));
+        while (!finished && batch.size() < MIN_BATCH_ROWS) {
+            byte[] chunk = chunks.isEmpty() ? receiveChunk() : chunks.remove();
+            if (chunk == null) {
+                format.finishInput(collector);
+                finished = true;
+            } else {
+                format.readChunk(chunk, 0, chunk.length, collector);
+            }
+        }
+        return batch;
+    }
+
+    @Override
+    public void close() {
+        chunks.clear();
+    }
+
+    private byte @Nullable [] receiveChunk() {
+        while (!complete) {
+            interruptCheck.run();
+            switch (reader.readMessage(interruptCheck)) {
+                case FrontendMessage.CopyData(byte[] data) -> {
+                    return data;
+                }
+                case Signal.COPY_DONE -> complete = true;
+                case Signal.SYNC, Signal.FLUSH -> {
+                    // A client sends these after Execute, before it knows that the statement is a COPY.
+                }
+                case Signal.TERMINATE -> throw new ConnectionClosedException();
+                case FrontendMessage.CopyFail(String reason) ->
+                    throw new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason);
+                case FrontendMessage.Invalid invalid -> throw invalid.error().toException();
+                default ->
+                    throw new ConnectionClosedException(
+                            SqlState.PROTOCOL_VIOLATION, "unexpected message during COPY from stdin");
+            }
+        }
+        return null;
+    }
+}

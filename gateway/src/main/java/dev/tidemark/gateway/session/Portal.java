@@ -1,0 +1,163 @@
+package dev.tidemark.gateway.session;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.plan.CompiledStatement;
+import dev.tidemark.gateway.wire.Formats;
+import dev.tidemark.gateway.wire.MessageWriter;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.statement.Action;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with its parameters, and the rows that it has not sent yet. */
+final class Portal {
+    private static final int OVERHEAD_BYTES = 256;
+
+    private final PreparedStatement statement;
+    private final Row parameters;
+    private final Formats resultFormats;
+    private final int inputBytes;
+    private CompiledStatement compiled;
+    private State state = State.NEW;
+    private Description description = Description.NONE;
+    private boolean columnsPinned;
+    private @Nullable SuspendedResult suspendedResult;
+
+    enum State {
+        NEW,
+        /** Queued or running. */
+        STARTED,
+        SUSPENDED,
+        FINISHED,
+        CLOSED
+    }
+
+    /** What precedes the result. It is written late, so that it describes the plan that ran. */
+    enum Description {
+        NONE,
+        /** RowDescription or NoData, because Describe directly preceded Execute. */
+        ALWAYS,
+        /** RowDescription if there are rows, as in a simple Query. */
+        IF_ROWS
+    }
+
+    /** {@code affectedRowCount} is the row count of a write. */
+    record SuspendedResult(RowStream rows, long affectedRowCount) {}
+
+    Portal(PreparedStatement statement, Row parameters, Formats resultFormats, int inputBytes) {
+        this.statement = statement;
+        this.parameters = Objects.requireNonNullElse(statement.getLiteralValues(), parameters);
+        this.resultFormats = resultFormats;
+        this.inputBytes = inputBytes;
+        this.compiled = checkFormats(statement.getLastPlan());
+    }
+
+    PreparedStatement getStatement() {
+        return statement;
+    }
+
+    Row getParameters() {
+        return parameters;
+    }
+
+    Formats getResultFormats() {
+        return resultFormats;
+    }
+
+    long getRetainedBytes() {
+        return OVERHEAD_BYTES + inputBytes;
+    }
+
+    /** Returns the plan that was last handed to the coordinator, or else the one that was bound. */
+    CompiledStatement getPlan() {
+        return compiled;
+    }
+
+    /** Returns the plan of one part for the catalog that the coordinator runs with. */
+    ExecutablePlan getExecutable(Catalog catalog, int partIndex) {
+        if (compiled.catalogVersion() != catalog.version()) {
+            CompiledStatement replanned = checkFormats(statement.getPlan(catalog));
+            if (compiled.getAction() instanceof Action.CopyIn copy
+                    && !copy.columns().equals(((Action.CopyIn) replanned.getAction()).columns())) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "the columns of table \"" + copy.tableName() + "\" changed during COPY");
+            }
+            if (columnsPinned
+                    && !Objects.equals(
+                            compiled.planned().columns(), replanned.planned().columns())) {
+                throw MessageWriter.RESULT_TYPE_CHANGED.toException();
+            }
+            compiled = replanned;
+        }
+        return compiled.executables().get(partIndex);
+    }
+
+    private CompiledStatement checkFormats(CompiledStatement plan) {
+        List<ResultColumn> columns = plan.planned().columns();
+        if (columns != null) {
+            resultFormats.checkCount(columns.size(), "result columns");
+        }
+        return plan;
+    }
+
+    State getState() {
+        return state;
+    }
+
+    /** Makes a later plan with other columns an error, because the client knows the current ones. */
+    void pinColumns() {
+        columnsPinned = true;
+        statement.pinColumns();
+    }
+
+    void start() {
+        state = State.STARTED;
+        if (description == Description.NONE) {
+            pinColumns();
+        }
+    }
+
+    void setDescription(Description newDescription) {
+        description = newDescription;
+    }
+
+    Description takeDescription() {
+        Description taken = description;
+        description = Description.NONE;
+        return taken;
+    }
+
+    void suspend(SuspendedResult result) {
+        if (state == State.CLOSED) {
+            result.rows().close();
+        } else {
+            state = State.SUSPENDED;
+            suspendedResult = result;
+        }
+    }
+
+    /** Passes the ownership of the remaining rows to the caller. */
+    SuspendedResult resume() {
+        SuspendedResult result = Objects.requireNonNull(suspendedResult);
+        suspendedResult = null;
+        state = State.STARTED;
+        return result;
+    }
+
+    void finish() {
+        state = State.FINISHED;
+    }
+
+    void close() {
+        if (suspendedResult != null) {
+            resume().rows().close();
+        }
+        state = State.CLOSED;
+    }
+}

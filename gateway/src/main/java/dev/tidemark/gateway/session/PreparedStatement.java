@@ -1,0 +1,99 @@
+package dev.tidemark.gateway.session;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.gateway.plan.CompiledStatement;
+import dev.tidemark.gateway.plan.PlanCache;
+import dev.tidemark.gateway.wire.MessageWriter;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.syntax.StatementKind;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A statement of one session. It is planned again whenever the catalog changes, but keeps its parameter and result types. */
+final class PreparedStatement {
+    private static final int OVERHEAD_BYTES = 256;
+
+    private final PlanCache planCache;
+    private final String text;
+    private final List<SqlType> parameterTypes;
+    private final int[] declaredOids;
+    private final @Nullable Row literalValues;
+    private CompiledStatement compiled;
+
+    /** Null until the client has been told the columns, or has relied on them. */
+    private @Nullable List<ResultColumn> pinnedColumns;
+
+    /** {@code literalValues} is present if {@code compiled} is the plan of {@code text} with its literals as parameters. */
+    PreparedStatement(
+            PlanCache planCache,
+            String text,
+            CompiledStatement compiled,
+            int[] declaredOids,
+            @Nullable Row literalValues) {
+        this.planCache = planCache;
+        this.text = text;
+        this.compiled = compiled;
+        this.parameterTypes = literalValues == null ? compiled.planned().parameterTypes() : List.of();
+        this.declaredOids = declaredOids;
+        this.literalValues = literalValues;
+    }
+
+    /** Returns the text for system views. That of an administrative statement may hold a password. */
+    String getVisibleText() {
+        return compiled.getAction() instanceof Action.Ddl ddl && ddl.administrative()
+                ? compiled.parsed().commandTag()
+                : text;
+    }
+
+    long getRetainedBytes() {
+        return OVERHEAD_BYTES + text.length();
+    }
+
+    List<SqlType> getParameterTypes() {
+        return parameterTypes;
+    }
+
+    /** Returns the declared OIDs, which may be aliases of our types, and the inferred ones for the rest. */
+    int[] getParameterOids() {
+        return IntStream.range(0, parameterTypes.size())
+                .map(index -> index < declaredOids.length && StatementPreparer.isDeclared(declaredOids[index])
+                        ? declaredOids[index]
+                        : parameterTypes.get(index).getOid())
+                .toArray();
+    }
+
+    @Nullable
+    Row getLiteralValues() {
+        return literalValues;
+    }
+
+    CompiledStatement getLastPlan() {
+        return compiled;
+    }
+
+    CompiledStatement getPlan(Catalog catalog) {
+        if (compiled.catalogVersion() == catalog.version() || compiled.getKind() == StatementKind.SESSION) {
+            return compiled;
+        }
+        // The literals were converted to the types of the old catalog, so the new plan reads them from the text.
+        CompiledStatement replanned = literalValues != null
+                ? planCache.getPlan(text, List.of(), catalog)
+                : planCache.getPlan(compiled.parsed(), parameterTypes, catalog);
+        if (pinnedColumns != null && !pinnedColumns.equals(replanned.planned().columns())) {
+            throw MessageWriter.RESULT_TYPE_CHANGED.toException();
+        }
+        compiled = replanned;
+        return replanned;
+    }
+
+    /** Returns the result columns, and makes any later plan with other columns an error. */
+    @Nullable
+    List<ResultColumn> pinColumns() {
+        pinnedColumns = compiled.planned().columns();
+        return pinnedColumns;
+    }
+}

@@ -1,0 +1,167 @@
+package dev.tidemark.gateway.session;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.session.StatementExecutor.Position;
+import dev.tidemark.gateway.transaction.SessionResources;
+import dev.tidemark.gateway.transaction.TransactionMachine;
+import dev.tidemark.gateway.wire.Formats;
+import dev.tidemark.gateway.wire.FrontendMessage;
+import dev.tidemark.gateway.wire.FrontendMessage.Target;
+import dev.tidemark.gateway.wire.MessageReader;
+import dev.tidemark.gateway.wire.MessageWriter;
+import dev.tidemark.gateway.wire.MessageWriter.Signal;
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.statement.Planner;
+import dev.tidemark.sql.syntax.ParsedStatement;
+import dev.tidemark.sql.syntax.SessionCommand;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Handles the messages that create, describe, run and close statements: simple Query and the extended protocol. */
+final class QueryProtocol {
+    private final Planner planner;
+    private final SessionResources resources;
+    private final MessageReader reader;
+    private final MessageWriter writer;
+    private final StatementStore store;
+    private final StatementPreparer preparer;
+    private final StatementExecutor executor;
+
+    QueryProtocol(
+            GatewayServices services,
+            SessionResources resources,
+            TransactionMachine machine,
+            MessageReader reader,
+            AccessControl access,
+            StatementStore store) {
+        this.planner = services.planCache().getPlanner();
+        this.resources = resources;
+        this.reader = reader;
+        this.writer = resources.writer();
+        this.store = store;
+        this.preparer = new StatementPreparer(services.planCache(), resources, machine);
+        this.executor = new StatementExecutor(services, resources, machine, reader, access, store, preparer);
+    }
+
+    /** As in PostgreSQL, a syntax error anywhere in the text fails it before any statement runs. */
+    void handleQuery(String text) {
+        store.closePortal("");
+        store.removeStatement("");
+        PreparedStatement single = preparer.tryPrepareNormalized(text);
+        if (single != null) {
+            executeSimple(single, Position.LAST_IN_QUERY);
+            return;
+        }
+        List<ParsedStatement> statements = preparer.parseStatements(text);
+        for (int index = 0; index < statements.size(); index++) {
+            ParsedStatement parsed = statements.get(index);
+            PreparedStatement normalized = statements.size() > 1 ? preparer.tryPrepareNormalized(parsed.text()) : null;
+            executeSimple(
+                    normalized != null
+                            ? normalized
+                            : preparer.prepareParsed(parsed, List.of(), StatementPreparer.NO_OIDS),
+                    index == statements.size() - 1 ? Position.LAST_IN_QUERY : Position.INSIDE_QUERY);
+            writer.getOutput().flushIfFull();
+        }
+    }
+
+    private void executeSimple(PreparedStatement statement, Position position) {
+        if (!statement.getParameterTypes().isEmpty()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_PARAMETER,
+                    "there is no parameter $" + statement.getParameterTypes().size());
+        }
+        Portal portal = createPortal(statement, Row.EMPTY, Formats.TEXT, 0);
+        portal.setDescription(Portal.Description.IF_ROWS);
+        executor.executePortal(portal, 0, position);
+    }
+
+    void handleParse(FrontendMessage.Parse parse) {
+        if (parse.statementName().isEmpty()) {
+            store.removeStatement("");
+        }
+        store.addStatement(parse.statementName(), preparer.prepareText(parse.text(), parse.parameterOids()));
+        writer.writeSignal(Signal.PARSE_COMPLETE);
+    }
+
+    void handleBind(FrontendMessage.Bind bind) {
+        PreparedStatement statement = store.getStatement(bind.statementName());
+        preparer.revalidate(statement);
+        Row parameters = preparer.decodeParameters(statement, bind);
+        store.addPortal(
+                bind.portalName(),
+                createPortal(statement, parameters, bind.resultFormats(), reader.getLastMessageBytes()));
+        writer.writeSignal(Signal.BIND_COMPLETE);
+    }
+
+    void handleDescribe(FrontendMessage.Describe describe) {
+        if (describe.target() == Target.STATEMENT) {
+            PreparedStatement statement = store.getStatement(describe.name());
+            List<ResultColumn> columns = pinColumns(resolveExecute(statement));
+            writer.writeParameterDescription(statement.getParameterOids());
+            writer.writeRowDescription(columns, Formats.TEXT);
+            return;
+        }
+        Portal portal = store.getPortal(describe.name());
+        if (reader.isExecuteNext(describe.name())) {
+            portal.setDescription(Portal.Description.ALWAYS);
+        } else {
+            portal.pinColumns();
+            writer.writeRowDescription(portal.getPlan().planned().columns(), portal.getResultFormats());
+        }
+    }
+
+    private @Nullable List<ResultColumn> pinColumns(PreparedStatement statement) {
+        preparer.revalidate(statement);
+        return statement.pinColumns();
+    }
+
+    void handleExecute(FrontendMessage.Execute execute) {
+        executor.executePortal(store.getPortal(execute.portalName()), execute.maxRowCount(), Position.EXTENDED);
+    }
+
+    void handleClose(FrontendMessage.Close close) {
+        if (close.target() == Target.STATEMENT) {
+            store.removeStatement(close.name());
+        } else {
+            store.closePortal(close.name());
+        }
+        writer.writeSignal(Signal.CLOSE_COMPLETE);
+    }
+
+    /** The portal of an SQL EXECUTE is that of the statement that it names. */
+    private Portal createPortal(PreparedStatement statement, Row parameters, Formats formats, int inputBytes) {
+        if (!(statement.getLastPlan().parsed().node() instanceof SessionCommand.Execute execute)) {
+            return new Portal(statement, parameters, formats, inputBytes);
+        }
+        PreparedStatement named = resolveExecute(statement);
+        preparer.revalidate(named);
+        StatementContext context = new StatementContext(
+                parameters,
+                SessionActivity.getNowMicros(),
+                ThreadLocalRandom.current().nextLong(),
+                resources.settings().listValues());
+        Evaluator[] arguments =
+                ExpressionCompiler.compileAll(planner.bindArguments(execute, named.getParameterTypes()));
+        Row values = Row.of(ExpressionCompiler.evaluateAll(arguments, Row.EMPTY, context));
+        return new Portal(named, values, formats, Math.toIntExact(inputBytes + statement.getRetainedBytes()));
+    }
+
+    private PreparedStatement resolveExecute(PreparedStatement statement) {
+        if (!(statement.getLastPlan().parsed().node() instanceof SessionCommand.Execute execute)) {
+            return statement;
+        }
+        PreparedStatement named = store.getStatement(execute.name());
+        if (named.getLastPlan().parsed().node() instanceof SessionCommand.Execute) {
+            throw SqlException.createUnsupported("EXECUTE of a prepared EXECUTE");
+        }
+        return named;
+    }
+}

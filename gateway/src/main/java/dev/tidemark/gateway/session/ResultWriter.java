@@ -1,0 +1,175 @@
+package dev.tidemark.gateway.session;
+
+import com.google.common.collect.Lists;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.coordinator.StatementResult;
+import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.wire.Formats;
+import dev.tidemark.gateway.wire.MessageWriter;
+import dev.tidemark.gateway.wire.MessageWriter.Signal;
+import dev.tidemark.gateway.wire.OutputBuffer;
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.copy.CopyOptions;
+import dev.tidemark.sql.copy.CopyWriter;
+import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.syntax.StatementKind;
+import dev.tidemark.sql.value.ValueFormats;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Sends the results of portals. Rows stream: the cursor advances only as fast as the client reads. */
+final class ResultWriter {
+    private final MessageWriter writer;
+    private final OutputBuffer output;
+    private final SessionActivity activity;
+
+    ResultWriter(MessageWriter writer, SessionActivity activity) {
+        this.writer = writer;
+        this.output = writer.getOutput();
+        this.activity = activity;
+    }
+
+    /** Ends a statement that returns no rows. An empty {@code tag} is that of the empty statement. */
+    void sendCompletion(Portal portal, String tag) {
+        sendDescription(portal);
+        portal.finish();
+        if (tag.isEmpty()) {
+            writer.writeSignal(Signal.EMPTY_QUERY);
+        } else {
+            writer.writeCommandComplete(tag);
+        }
+    }
+
+    /** Sends rows that the gateway has computed. */
+    void sendRows(Portal portal, List<Row> rows, int maxRowCount, ZoneId zone) {
+        sendResult(
+                portal,
+                new StatementResult(0, UpdateCursor.of(Lists.transform(rows, row -> new Update(row, 1)))),
+                maxRowCount,
+                zone);
+    }
+
+    /** Sends up to {@code maxRowCount} rows, or all if it is not positive, and takes ownership of the rest. */
+    void sendResult(Portal portal, StatementResult result, int maxRowCount, ZoneId zone) {
+        if (portal.getPlan().planned().columns() == null) {
+            result.rows().close();
+            sendCompletion(portal, formatTag(portal, result.rowCount()));
+        } else {
+            sendDescription(portal);
+            sendPage(
+                    portal,
+                    new Portal.SuspendedResult(new RowStream(result.rows()), result.rowCount()),
+                    maxRowCount,
+                    zone);
+        }
+    }
+
+    void sendPage(Portal portal, Portal.SuspendedResult result, int maxRowCount, ZoneId zone) {
+        boolean isWrite = portal.getPlan().getAction() instanceof Action.Write;
+        long sentCount;
+        try {
+            sentCount = streamRows(portal, result.rows(), maxRowCount, row -> writeDataRow(portal, row, zone));
+        } catch (RuntimeException e) {
+            result.rows().close();
+            throw e;
+        }
+        if (maxRowCount > 0 && sentCount == maxRowCount && !(isWrite && sentCount == result.affectedRowCount())) {
+            portal.suspend(result);
+            writer.writeSignal(Signal.PORTAL_SUSPENDED);
+        } else {
+            result.rows().close();
+            sendCompletion(portal, formatTag(portal, isWrite ? result.affectedRowCount() : sentCount));
+        }
+    }
+
+    void sendCopyOut(Portal portal, StatementResult result, ZoneId zone) {
+        try (RowStream rows = new RowStream(result.rows())) {
+            Action.CopyOut copy = (Action.CopyOut) portal.getPlan().getAction();
+            CopyWriter format = CopyWriter.create(
+                    copy.options(),
+                    Lists.transform(copy.columns(), ResultColumn::name),
+                    Lists.transform(copy.columns(), ResultColumn::type),
+                    zone);
+            sendDescription(portal);
+            writer.writeCopyOutResponse(copy.columns().size(), copy.options().format() == CopyOptions.Format.BINARY);
+            writeCopyData(format.formatHeader());
+            long rowCount = streamRows(portal, rows, 0, row -> writeCopyData(format.formatRow(row)));
+            writeCopyData(format.formatTrailer());
+            writer.writeSignal(Signal.COPY_DONE);
+            sendCompletion(portal, formatTag(portal, rowCount));
+        }
+    }
+
+    /** Sends the description that the client has asked for and not yet received. */
+    void sendDescription(Portal portal) {
+        Portal.Description description = portal.takeDescription();
+        List<ResultColumn> columns = portal.getPlan().planned().columns();
+        if (description == Portal.Description.ALWAYS
+                || (description == Portal.Description.IF_ROWS && columns != null)) {
+            portal.pinColumns();
+            writer.writeRowDescription(columns, portal.getResultFormats());
+        }
+    }
+
+    private long streamRows(Portal portal, RowStream rows, int maxRowCount, Consumer<Row> rowWriter) {
+        // The rows of a write may belong to a commit, whose acknowledgment a late cancellation must not turn into an
+        // error.
+        boolean isWrite = portal.getPlan().getAction() instanceof Action.Write;
+        Cancellation cancellation = isWrite ? new Cancellation() : activity.getCancellation();
+        boolean isSubscription = portal.getPlan().getKind() == StatementKind.SUBSCRIBE;
+        Runnable beforeFetch = () -> {
+            activity.checkConnected();
+            if (isSubscription) {
+                output.flush(cancellation);
+            }
+        };
+        long rowCount = 0;
+        activity.setPhase(SessionActivity.Phase.SENDING, null);
+        for (Row row;
+                (maxRowCount <= 0 || rowCount < maxRowCount) && (row = rows.readRow(beforeFetch)) != null;
+                rowCount++) {
+            rowWriter.accept(row);
+            output.flushIfFull(cancellation);
+        }
+        activity.setPhase(SessionActivity.Phase.PROCESSING, null);
+        return rowCount;
+    }
+
+    private void writeDataRow(Portal portal, Row row, ZoneId zone) {
+        List<ResultColumn> columns =
+                Objects.requireNonNull(portal.getPlan().planned().columns());
+        Formats formats = portal.getResultFormats();
+        writer.writeDataRow(columns.size(), index -> {
+            Object value = row.get(index);
+            if (value == null) {
+                return null;
+            }
+            SqlType type = columns.get(index).type();
+            return formats.isBinary(index)
+                    ? ValueFormats.formatBinary(value, type)
+                    : ValueFormats.formatText(value, type, zone).getBytes(StandardCharsets.UTF_8);
+        });
+    }
+
+    private void writeCopyData(byte[] data) {
+        if (data.length > 0) {
+            writer.writeCopyData(data);
+        }
+    }
+
+    static String formatTag(Portal portal, long rowCount) {
+        String tag = portal.getPlan().parsed().commandTag();
+        return switch (portal.getPlan().getAction()) {
+            case Action.Query _, Action.Write _, Action.CopyIn _, Action.CopyOut _ -> tag + " " + rowCount;
+            case Action.Ddl _ -> tag.equals("SELECT") ? tag + " " + rowCount : tag;
+            case Action.Truncate _, Action.Explain _, Action.Subscribe _, Action.Session _ -> tag;
+        };
+    }
+}

@@ -1,0 +1,194 @@
+package dev.tidemark.gateway.session;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.admission.MemoryAccount;
+import dev.tidemark.gateway.monitor.GatewayMetrics;
+import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.monitor.SessionRegistry;
+import dev.tidemark.gateway.monitor.SystemRelations;
+import dev.tidemark.gateway.settings.SessionSettings;
+import dev.tidemark.gateway.settings.Setting;
+import dev.tidemark.gateway.settings.SettingValues;
+import dev.tidemark.gateway.transaction.SessionResources;
+import dev.tidemark.gateway.transaction.TransactionMachine;
+import dev.tidemark.gateway.wire.ConnectionClosedException;
+import dev.tidemark.gateway.wire.FrontendMessage;
+import dev.tidemark.gateway.wire.FrontendMessage.Signal;
+import dev.tidemark.gateway.wire.MessageReader;
+import dev.tidemark.gateway.wire.MessageWriter;
+
+/** The message loop of an authenticated session. It ends pipelines, and skips the rest of one after an error. */
+final class Session implements AutoCloseable {
+    private static final SqlError IDLE_TIMEOUT =
+            SqlError.of(SqlState.IDLE_SESSION_TIMEOUT, "terminating connection due to idle-session timeout");
+    private static final SqlError IDLE_IN_TRANSACTION_TIMEOUT = SqlError.of(
+            SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
+
+    private final GatewayServices services;
+    private final MessageReader reader;
+    private final MessageWriter writer;
+    private final SessionActivity activity;
+    private final SessionSettings settings;
+    private final TransactionMachine machine;
+    private final StatementStore store;
+    private final QueryProtocol queries;
+    private final Runnable interruptCheck = this::checkInterrupts;
+    private boolean inPipeline;
+    private boolean skippingToSync;
+
+    Session(
+            GatewayServices services,
+            MessageReader reader,
+            MessageWriter writer,
+            MemoryAccount memory,
+            SessionActivity activity,
+            SessionSettings settings) {
+        this.services = services;
+        this.reader = reader;
+        this.writer = writer;
+        this.activity = activity;
+        this.settings = settings;
+        AccessControl access = new AccessControl(services, activity.getUserName());
+        SessionResources resources = new SessionResources(
+                services.coordinator(),
+                services.admission(),
+                memory,
+                settings,
+                activity,
+                writer,
+                services.metrics(),
+                (name, arguments) -> services.systemRelations()
+                        .readRelation(
+                                name, new SystemRelations.Request(arguments, activity, access.getRole(), settings)));
+        this.machine = new TransactionMachine(resources);
+        this.store = new StatementStore(memory, machine);
+        this.queries = new QueryProtocol(services, resources, machine, reader, access, store);
+    }
+
+    /** Serves messages until a {@link ConnectionClosedException} ends the session. */
+    void run() {
+        sendReadyForQuery();
+        while (true) {
+            FrontendMessage message = null;
+            try {
+                message = readMessage();
+                if (!skippingToSync || message == Signal.SYNC || message == Signal.TERMINATE) {
+                    handleMessage(message);
+                }
+            } catch (ConnectionClosedException e) {
+                throw e;
+            } catch (RuntimeException | StackOverflowError e) {
+                sendError(GatewayMetrics.convertFailure(e), message != null && expectsReady(message));
+            }
+        }
+    }
+
+    private FrontendMessage readMessage() {
+        if (!inPipeline || reader.hasMessage()) {
+            return reader.readMessage(interruptCheck);
+        }
+        machine.commitReadDependentWrites();
+        activity.stopTimer();
+        FrontendMessage message = reader.readMessage(interruptCheck);
+        activity.startStatementTimer(settings.getValues().statementTimeoutMillis());
+        return message;
+    }
+
+    private void handleMessage(FrontendMessage message) {
+        if (message instanceof FrontendMessage.CopyData
+                || message instanceof FrontendMessage.CopyFail
+                || message == Signal.COPY_DONE) {
+            // The rest of a COPY that has failed.
+            return;
+        }
+        if (!inPipeline && message != Signal.FLUSH) {
+            inPipeline = true;
+            activity.beginPipeline(settings.getValues().statementTimeoutMillis());
+        }
+        switch (message) {
+            case FrontendMessage.Parse parse -> queries.handleParse(parse);
+            case FrontendMessage.Bind bind -> queries.handleBind(bind);
+            case FrontendMessage.Describe describe -> queries.handleDescribe(describe);
+            case FrontendMessage.Execute execute -> queries.handleExecute(execute);
+            case FrontendMessage.Close close -> queries.handleClose(close);
+            case FrontendMessage.Query(String text) -> {
+                queries.handleQuery(text);
+                endPipeline();
+            }
+            case Signal.SYNC -> endPipeline();
+            case Signal.FLUSH -> {
+                machine.demandResults("Flush");
+                writer.getOutput().flush();
+            }
+            case Signal.TERMINATE -> throw new ConnectionClosedException();
+            case FrontendMessage.Invalid invalid -> throw invalid.error().toException();
+            default ->
+                throw new ConnectionClosedException(SqlState.PROTOCOL_VIOLATION, "unexpected authentication message");
+        }
+        writer.getOutput().flushIfFull();
+    }
+
+    private void endPipeline() {
+        if (!skippingToSync) {
+            machine.endStatements();
+        }
+        sendReadyForQuery();
+    }
+
+    private void sendError(SqlError failure, boolean endsPipeline) {
+        SqlError error = machine.handleError(failure);
+        store.closeUnsuspendedPortals();
+        services.metrics().recordError(error.state());
+        writer.writeDiagnostic(MessageWriter.Severity.ERROR, error);
+        skippingToSync = true;
+        if (endsPipeline) {
+            sendReadyForQuery();
+        } else if (!reader.isSyncNext()) {
+            writer.getOutput().flush();
+        }
+    }
+
+    private void sendReadyForQuery() {
+        boolean inBlock = machine.isInTransactionBlock();
+        if (!inBlock) {
+            store.closePortals();
+        }
+        machine.endPipeline();
+        settings.endPipeline(writer::writeParameterStatus);
+        writer.writeReadyForQuery(machine.getStatus());
+        inPipeline = false;
+        skippingToSync = false;
+        SettingValues values = settings.getValues();
+        activity.endPipeline(inBlock, values.getValue(Setting.APPLICATION_NAME));
+        if (inBlock) {
+            activity.startTerminationTimer(values.idleInTransactionTimeoutMillis(), IDLE_IN_TRANSACTION_TIMEOUT);
+        } else {
+            activity.startTerminationTimer(values.idleTimeoutMillis(), IDLE_TIMEOUT);
+        }
+        writer.getOutput().flush();
+        checkInterrupts();
+    }
+
+    /** A draining gateway ends each session at the first point where that aborts nothing. */
+    private void checkInterrupts() {
+        activity.checkNotTerminated();
+        if (!inPipeline
+                && !machine.isInTransactionBlock()
+                && services.registry().isDraining()) {
+            throw new ConnectionClosedException(SessionRegistry.SHUTDOWN);
+        }
+    }
+
+    private static boolean expectsReady(FrontendMessage message) {
+        return message == Signal.SYNC
+                || message instanceof FrontendMessage.Query
+                || (message instanceof FrontendMessage.Invalid invalid && invalid.expectsReady());
+    }
+
+    @Override
+    public void close() {
+        store.closePortals();
+        machine.close();
+    }
+}

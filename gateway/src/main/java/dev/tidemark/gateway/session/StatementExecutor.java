@@ -1,0 +1,247 @@
+package dev.tidemark.gateway.session;
+
+import com.google.common.collect.Lists;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.gateway.plan.CompiledStatement;
+import dev.tidemark.gateway.plan.LocalQuery;
+import dev.tidemark.gateway.settings.SessionSettings;
+import dev.tidemark.gateway.transaction.ResultReceiver;
+import dev.tidemark.gateway.transaction.SessionResources;
+import dev.tidemark.gateway.transaction.TransactionMachine;
+import dev.tidemark.gateway.wire.MessageReader;
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.copy.CopyOptions;
+import dev.tidemark.sql.copy.CopyReader;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.syntax.SessionCommand;
+import dev.tidemark.sql.syntax.StatementKind;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the statement of a portal. Its result is sent at once, or when the transaction state machine has run it. */
+final class StatementExecutor {
+    private final GatewayServices services;
+    private final SessionResources resources;
+    private final SessionSettings settings;
+    private final TransactionMachine machine;
+    private final MessageReader reader;
+    private final AccessControl access;
+    private final StatementPreparer preparer;
+    private final ResultWriter results;
+    private final CommandExecutor commands;
+
+    /** Where a statement is in its pipeline. */
+    enum Position {
+        LAST_IN_QUERY,
+        INSIDE_QUERY,
+        /** An Execute message, which is last if Sync follows. */
+        EXTENDED
+    }
+
+    StatementExecutor(
+            GatewayServices services,
+            SessionResources resources,
+            TransactionMachine machine,
+            MessageReader reader,
+            AccessControl access,
+            StatementStore store,
+            StatementPreparer preparer) {
+        this.services = services;
+        this.resources = resources;
+        this.settings = resources.settings();
+        this.machine = machine;
+        this.reader = reader;
+        this.access = access;
+        this.preparer = preparer;
+        this.results = new ResultWriter(resources.writer(), resources.activity());
+        this.commands = new CommandExecutor(machine, settings, store, preparer, results);
+    }
+
+    /** Runs or resumes {@code portal}. {@code maxRowCount} limits the rows that are sent, never those that are written. */
+    void executePortal(Portal portal, int maxRowCount, Position position) {
+        preparer.checkAllowed(portal.getPlan().parsed());
+        resources.activity().startStatementTimer(settings.getValues().statementTimeoutMillis());
+        if (portal.getState() == Portal.State.NEW) {
+            startPortal(portal, maxRowCount, position);
+            return;
+        }
+        machine.demandResults("resuming a portal");
+        results.sendDescription(portal);
+        if (portal.getState() == Portal.State.SUSPENDED) {
+            resources.activity().beginStatement(portal.getStatement().getVisibleText());
+            results.sendPage(portal, portal.resume(), maxRowCount, getZone());
+        } else if (portal.getState() == Portal.State.FINISHED
+                && portal.getPlan().planned().columns() != null) {
+            results.sendCompletion(portal, ResultWriter.formatTag(portal, 0));
+        } else {
+            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
+        }
+    }
+
+    private void startPortal(Portal portal, int maxRowCount, Position position) {
+        CompiledStatement compiled = portal.getPlan();
+        portal.start();
+        machine.beginStatement(compiled.localQuery() != null ? StatementKind.SESSION : compiled.getKind());
+        access.checkStatement(compiled, settings.getValues().readOnly());
+        resources.metrics().recordStatement(compiled.getKind());
+        long startMicros =
+                resources.activity().beginStatement(portal.getStatement().getVisibleText());
+        if (compiled.getAction() instanceof Action.Session(SessionCommand command)) {
+            commands.executeCommand(command, portal, maxRowCount);
+            return;
+        }
+        if (compiled.localQuery() != null || !compiled.settingChanges().isEmpty()) {
+            machine.answerQueue();
+        }
+        StatementContext context = new StatementContext(
+                portal.getParameters(),
+                startMicros,
+                ThreadLocalRandom.current().nextLong(),
+                settings.selectValues(compiled.planned().settingNames()));
+        ZoneId zone = getZone();
+        ResultReceiver sender = (result, _) -> results.sendResult(portal, result, maxRowCount, zone);
+        switch (compiled.getAction()) {
+            case Action.Query query -> {
+                applySettingChanges(compiled, context);
+                if (compiled.localQuery() instanceof LocalQuery local) {
+                    results.sendRows(portal, List.of(local.evaluateRow(context)), maxRowCount, zone);
+                } else {
+                    submitQuery(portal, query.asOf(), context, position, sender);
+                }
+            }
+            case Action.Write _, Action.Truncate _ -> submitWrite(portal, context, sender);
+            case Action.CopyIn copy -> executeCopyIn(portal, copy, context, position, sender);
+            case Action.CopyOut _ ->
+                submitQuery(portal, null, context, position, (result, _) -> results.sendCopyOut(portal, result, zone));
+            case Action.Explain explain -> executeExplain(portal, explain, context, maxRowCount, position);
+            case Action.Ddl ddl -> executeDdl(portal, ddl, context, position);
+            case Action.Subscribe _ -> throw SqlException.createUnsupported("SUBSCRIBE");
+            case Action.Session session -> throw new IllegalStateException("handled above: " + session);
+        }
+    }
+
+    private void applySettingChanges(CompiledStatement compiled, StatementContext context) {
+        for (Evaluator[] change : compiled.settingChanges()) {
+            if (!(change[0].evaluate(Row.EMPTY, context) instanceof String name)) {
+                throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+            }
+            settings.setValue(
+                    name, (String) change[1].evaluate(Row.EMPTY, context), change[2].isTrue(Row.EMPTY, context));
+        }
+    }
+
+    private void submitQuery(
+            Portal portal,
+            @Nullable Expression asOf,
+            StatementContext context,
+            Position position,
+            ResultReceiver receiver) {
+        boolean last = position == Position.LAST_IN_QUERY || (position == Position.EXTENDED && reader.isSyncNext());
+        machine.submitQuery(
+                createStatement(portal, 0, context, null),
+                evaluateTimestamp(asOf, context),
+                last,
+                portal.getRetainedBytes(),
+                receiver);
+    }
+
+    private void submitWrite(Portal portal, StatementContext context, ResultReceiver receiver) {
+        int partCount = portal.getPlan().executables().size();
+        List<Statement> parts = new ArrayList<>(partCount);
+        for (int index = 0; index < partCount; index++) {
+            parts.add(createStatement(portal, index, context, null));
+        }
+        long inputBytes = portal.getRetainedBytes() + portal.getStatement().getRetainedBytes();
+        machine.submitWrite(portal.getPlan().getKind(), parts, inputBytes, receiver);
+    }
+
+    private void executeCopyIn(
+            Portal portal, Action.CopyIn copy, StatementContext context, Position position, ResultReceiver receiver) {
+        machine.demandResults("COPY FROM STDIN");
+        CopyReader format = CopyReader.create(
+                copy.options(),
+                copy.tableName(),
+                Lists.transform(copy.columns(), ResultColumn::name),
+                Lists.transform(copy.columns(), ResultColumn::type),
+                getZone());
+        results.sendDescription(portal);
+        resources
+                .writer()
+                .writeCopyInResponse(copy.columns().size(), copy.options().format() == CopyOptions.Format.BINARY);
+        resources.writer().getOutput().flush();
+        CopyInput input = new CopyInput(reader, format, resources.activity());
+
+        long inputBytes = input.prefetch(resources.memory());
+        machine.submitWrite(
+                StatementKind.BLIND_WRITE,
+                List.of(createStatement(portal, 0, context, input)),
+                inputBytes,
+                (result, commit) -> {
+                    receiver.receiveResult(result, commit);
+                    input.skipRemaining();
+                });
+        if (!input.isComplete() && position != Position.LAST_IN_QUERY) {
+            machine.bufferCopy();
+        }
+    }
+
+    private void executeExplain(
+            Portal portal, Action.Explain explain, StatementContext context, int maxRowCount, Position position) {
+        machine.answerQueue();
+        ZoneId zone = getZone();
+        if (!explain.analyze()) {
+            results.sendRows(portal, ExplainReport.formatPlan(explain), maxRowCount, zone);
+            return;
+        }
+        long startNanos = System.nanoTime();
+        ResultReceiver reporter = (result, commit) -> results.sendRows(
+                portal, ExplainReport.formatRun(explain, result, commit, startNanos), maxRowCount, zone);
+        if (explain.action() instanceof Action.Query query) {
+            submitQuery(portal, query.asOf(), context, position, reporter);
+        } else {
+            submitWrite(portal, context, reporter);
+            // The statistics are those of a whole round, so no later statement may join it.
+            machine.commitReadDependentWrites();
+        }
+    }
+
+    private void executeDdl(Portal portal, Action.Ddl ddl, StatementContext context, Position position) {
+        DdlExecutor executor = new DdlExecutor(resources, services.users(), ddl, context);
+        Runnable interruptCheck = resources.activity().getCancellation()::throwIfCancelled;
+        machine.runDdl(
+                () -> position == Position.LAST_IN_QUERY
+                        || (position == Position.EXTENDED && reader.awaitSyncNext(interruptCheck)),
+                executor::runSteps);
+        results.sendCompletion(portal, ResultWriter.formatTag(portal, executor.getRowCount()));
+    }
+
+    private static Statement createStatement(
+            Portal portal, int partIndex, StatementContext context, @Nullable UpdateCursor input) {
+        return new Statement(catalog -> portal.getExecutable(catalog, partIndex), context, input);
+    }
+
+    private static @Nullable Long evaluateTimestamp(@Nullable Expression expression, StatementContext context) {
+        if (expression == null) {
+            return null;
+        }
+        if (!(ExpressionCompiler.compile(expression).evaluate(Row.EMPTY, context) instanceof Long timestamp)) {
+            throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "the timestamp must not be null");
+        }
+        return timestamp;
+    }
+
+    private ZoneId getZone() {
+        return settings.getValues().zone();
+    }
+}

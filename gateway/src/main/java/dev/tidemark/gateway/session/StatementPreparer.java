@@ -1,0 +1,168 @@
+package dev.tidemark.gateway.session;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.gateway.plan.CompiledStatement;
+import dev.tidemark.gateway.plan.PlanCache;
+import dev.tidemark.gateway.transaction.SessionResources;
+import dev.tidemark.gateway.transaction.TransactionMachine;
+import dev.tidemark.gateway.wire.FrontendMessage;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.parser.LiteralNormalizer;
+import dev.tidemark.sql.syntax.ParsedStatement;
+import dev.tidemark.sql.syntax.SessionCommand;
+import dev.tidemark.sql.syntax.StatementKind;
+import dev.tidemark.sql.value.TypeNames;
+import dev.tidemark.sql.value.ValueFormats;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Turns text into prepared statements, and binds their parameters. */
+final class StatementPreparer {
+    static final int[] NO_OIDS = {};
+
+    /** What an empty text prepares. Its empty tag makes the response an EmptyQueryResponse. */
+    private static final ParsedStatement EMPTY_STATEMENT =
+            new ParsedStatement("", new SessionCommand.NoOperation(), StatementKind.SESSION, "", 0);
+
+    private final PlanCache planCache;
+    private final SessionResources resources;
+    private final TransactionMachine machine;
+
+    StatementPreparer(PlanCache planCache, SessionResources resources, TransactionMachine machine) {
+        this.planCache = planCache;
+        this.resources = resources;
+        this.machine = machine;
+    }
+
+    static boolean isDeclared(int oid) {
+        return oid != 0 && oid != SqlType.UNKNOWN.getOid();
+    }
+
+    /** Returns the statements of {@code text}; an empty text counts as one. */
+    List<ParsedStatement> parseStatements(String text) {
+        List<ParsedStatement> statements = planCache.parseStatements(text);
+        return statements.isEmpty() ? List.of(EMPTY_STATEMENT) : statements;
+    }
+
+    /** Prepares the text of a Parse message. */
+    PreparedStatement prepareText(String text, int[] declaredOids) {
+        PreparedStatement normalized = declaredOids.length == 0 ? tryPrepareNormalized(text) : null;
+        if (normalized != null) {
+            return normalized;
+        }
+        List<ParsedStatement> statements = parseStatements(text);
+        if (statements.size() > 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        List<SqlType> declaredTypes = new ArrayList<>(declaredOids.length);
+        for (int oid : declaredOids) {
+            SqlType type = isDeclared(oid) ? TypeNames.findType(oid) : SqlType.UNKNOWN;
+            if (type == null) {
+                throw SqlException.createUnsupported(
+                        "a parameter of the type with OID " + Integer.toUnsignedString(oid));
+            }
+            declaredTypes.add(type);
+        }
+        return prepareParsed(statements.getFirst(), declaredTypes, declaredOids);
+    }
+
+    PreparedStatement prepareParsed(ParsedStatement parsed, List<SqlType> declaredTypes, int[] declaredOids) {
+        checkAllowed(parsed);
+        CompiledStatement compiled = planWithFreshCatalog(catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
+        return new PreparedStatement(planCache, parsed.text(), compiled, declaredOids, null);
+    }
+
+    /** Prepares {@code text} with a plan that it shares with texts that differ in their literals, or returns null. */
+    @Nullable
+    PreparedStatement tryPrepareNormalized(String text) {
+        LiteralNormalizer.Normalized normalized = LiteralNormalizer.normalize(text);
+        if (normalized == null || machine.isFailed()) {
+            return null;
+        }
+        try {
+            CompiledStatement compiled = planCache.getPlan(
+                    normalized.text(),
+                    normalized.parameterTypes(),
+                    resources.coordinator().getCatalog());
+            List<SqlType> types = compiled.planned().parameterTypes();
+            @Nullable Object[] values = new Object[types.size()];
+            for (int index = 0; index < values.length; index++) {
+                values[index] =
+                        ValueFormats.parseText(normalized.parameterTexts().get(index), types.get(index), getZone());
+            }
+            return new PreparedStatement(planCache, text, compiled, NO_OIDS, Row.of(values));
+        } catch (SqlException _) {
+            // The original text either needs its literals, or gives the error with the right position.
+            return null;
+        }
+    }
+
+    /** Brings the plan of {@code statement} up to the gateway's catalog. */
+    CompiledStatement revalidate(PreparedStatement statement) {
+        checkAllowed(statement.getLastPlan().parsed());
+        return planWithFreshCatalog(statement::getPlan);
+    }
+
+    Row decodeParameters(PreparedStatement statement, FrontendMessage.Bind bind) {
+        List<SqlType> types = statement.getParameterTypes();
+        if (bind.parameters().length != types.size()) {
+            throw new SqlException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "bind message supplies %d parameters, but prepared statement \"%s\" requires %d"
+                            .formatted(bind.parameters().length, bind.statementName(), types.size()));
+        }
+        bind.parameterFormats().checkCount(types.size(), "parameters");
+        @Nullable Object[] values = new Object[types.size()];
+        for (int index = 0; index < values.length; index++) {
+            byte[] bytes = bind.parameters()[index];
+            try {
+                if (bytes != null) {
+                    values[index] = bind.parameterFormats().isBinary(index)
+                            ? ValueFormats.parseBinary(bytes, 0, bytes.length, types.get(index))
+                            : ValueFormats.parseText(bytes, 0, bytes.length, types.get(index), getZone());
+                }
+            } catch (SqlException e) {
+                throw e.getError().withContext("parameter $" + (index + 1)).toException();
+            }
+        }
+        return Row.of(values);
+    }
+
+    /** A failed transaction accepts only the statements that end it. */
+    void checkAllowed(ParsedStatement parsed) {
+        if (machine.isFailed()
+                && parsed != EMPTY_STATEMENT
+                && !(parsed.node() instanceof SessionCommand.Commit)
+                && !(parsed.node() instanceof SessionCommand.Rollback)
+                && !(parsed.node() instanceof SessionCommand.RollbackToSavepoint)) {
+            throw new SqlException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    /** Plans with the cached catalog, and again with the latest before reporting an error that DDL elsewhere may have cured. */
+    private CompiledStatement planWithFreshCatalog(Function<Catalog, CompiledStatement> planner) {
+        Catalog catalog = resources.coordinator().getCatalog();
+        try {
+            return planner.apply(catalog);
+        } catch (SqlException e) {
+            Catalog latest =
+                    resources.coordinator().refreshCatalog(resources.activity().getCancellation());
+            if (latest.version() == catalog.version()) {
+                throw e;
+            }
+            return planner.apply(latest);
+        }
+    }
+
+    private ZoneId getZone() {
+        return resources.settings().getValues().zone();
+    }
+}

@@ -1,0 +1,122 @@
+package dev.tidemark.gateway.session;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.admission.MemoryAccount;
+import dev.tidemark.gateway.transaction.TransactionMachine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The prepared statements and portals of a session, by name. The empty name is replaced by each Parse or Bind. */
+final class StatementStore {
+    /** A suspended portal holds a page of rows, which the session's memory account does not see. */
+    private static final int MAX_PORTAL_COUNT = 1_000;
+
+    private final MemoryAccount memory;
+    private final TransactionMachine machine;
+    private final Map<String, PreparedStatement> statements = new HashMap<>();
+    private final Map<String, Portal> portals = new HashMap<>();
+
+    StatementStore(MemoryAccount memory, TransactionMachine machine) {
+        this.memory = memory;
+        this.machine = machine;
+    }
+
+    PreparedStatement getStatement(String name) {
+        PreparedStatement statement = statements.get(name);
+        if (statement == null) {
+            throw new SqlException(
+                    SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"" + name + "\" does not exist");
+        }
+        return statement;
+    }
+
+    void addStatement(String name, PreparedStatement statement) {
+        if (!name.isEmpty() && statements.containsKey(name)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
+        }
+        replaceStatement(name, statement);
+    }
+
+    void removeStatement(String name) {
+        if (statements.containsKey(name)) {
+            replaceStatement(name, null);
+        }
+    }
+
+    void removeNamedStatements() {
+        List.copyOf(statements.keySet()).stream()
+                .filter(name -> !name.isEmpty())
+                .forEach(this::removeStatement);
+    }
+
+    /** Drivers assume that a Parse or Close after a failed statement was skipped, so it is undone if a queued one fails. */
+    private void replaceStatement(String name, @Nullable PreparedStatement statement) {
+        PreparedStatement previous = statements.get(name);
+        machine.addUndoAction(() -> {
+            memory.restore(measureStatement(name, previous));
+            putStatement(name, previous);
+        });
+        memory.reserve(measureStatement(name, statement));
+        putStatement(name, statement);
+    }
+
+    private void putStatement(String name, @Nullable PreparedStatement statement) {
+        memory.release(
+                measureStatement(name, statement == null ? statements.remove(name) : statements.put(name, statement)));
+    }
+
+    private static long measureStatement(String name, @Nullable PreparedStatement statement) {
+        return statement == null ? 0 : name.length() + statement.getRetainedBytes();
+    }
+
+    Portal getPortal(String name) {
+        Portal portal = portals.get(name);
+        if (portal == null) {
+            throw new SqlException(SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
+        }
+        return portal;
+    }
+
+    void addPortal(String name, Portal portal) {
+        if (name.isEmpty()) {
+            closePortal(name);
+        } else if (portals.containsKey(name)) {
+            throw new SqlException(SqlState.DUPLICATE_CURSOR, "portal \"" + name + "\" already exists");
+        } else if (portals.size() >= MAX_PORTAL_COUNT) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_PORTAL_COUNT + " portals");
+        }
+        memory.reserve(portal.getRetainedBytes());
+        portals.put(name, portal);
+    }
+
+    void closePortal(String name) {
+        Portal portal = portals.remove(name);
+        if (portal != null) {
+            discardPortal(portal);
+        }
+    }
+
+    void closePortals() {
+        if (!portals.isEmpty()) {
+            portals.values().forEach(this::discardPortal);
+            portals.clear();
+        }
+    }
+
+    /** Closes the portals that an error invalidates. A suspended one may be resumed after ROLLBACK TO SAVEPOINT. */
+    void closeUnsuspendedPortals() {
+        List.copyOf(portals.keySet()).stream()
+                .filter(name -> getPortal(name).getState() != Portal.State.SUSPENDED)
+                .forEach(this::closePortal);
+    }
+
+    private void discardPortal(Portal portal) {
+        memory.release(portal.getRetainedBytes());
+        portal.close();
+    }
+}

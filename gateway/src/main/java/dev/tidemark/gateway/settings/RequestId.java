@@ -1,0 +1,42 @@
+package dev.tidemark.gateway.settings;
+
+import com.google.common.base.Utf8;
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+
+/** One assignment of {@code tidemark.request_id}. It names the write transactions of the first pipeline that uses it. */
+public final class RequestId {
+    private static final long UNUSED = -1;
+
+    private final String text;
+    private long usedInPipeline = UNUSED;
+    private int transactionCount;
+
+    RequestId(String text) {
+        if (Utf8.encodedLength(text) > Limits.MAX_REQUEST_ID_BYTES) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "tidemark.request_id exceeds " + Limits.MAX_REQUEST_ID_BYTES + " bytes");
+        }
+        this.text = text;
+    }
+
+    String getText() {
+        return text;
+    }
+
+    boolean isAvailable(long pipelineNumber) {
+        return usedInPipeline == UNUSED || usedInPipeline == pipelineNumber;
+    }
+
+    void markUsed(long pipelineNumber) {
+        usedInPipeline = pipelineNumber;
+    }
+
+    /** Returns {@code text}, then {@code text/2}, {@code text/3} and so on. */
+    String allocateName(long pipelineNumber) {
+        markUsed(pipelineNumber);
+        return ++transactionCount == 1 ? text : text + "/" + transactionCount;
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.sql.syntax.StatementKind;
+import java.util.List;
+
+/**
+ * A statement that waits for its evaluation.
+ *
+ * @param number the 1-based position in the pipeline
+ * @param parts one per table for TRUNCATE, otherwise exactly one; the last one gives the result
+ * @param precedingOutput the responses to the messages between the previous queued statement and this one
+ * @param undoActions what reverts the messages between this statement and the next, which are skipped if it fails
+ */
+record QueuedStatement(
+        int number,
+        StatementKind kind,
+        List<Statement> parts,
+        ResultReceiver receiver,
+        byte[] precedingOutput,
+        long retainedBytes,
+        List<Runnable> undoActions) {
+    boolean isReadDependent() {
+        return kind == StatementKind.READ_DEPENDENT_WRITE;
+    }
+}

@@ -1,0 +1,214 @@
+package dev.tidemark.gateway.transaction;
+
+import com.google.common.collect.Lists;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.gateway.coordinator.StatementResult;
+import dev.tidemark.gateway.wire.MessageWriter.Severity;
+import dev.tidemark.sql.syntax.StatementKind;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates, commits and answers the queued statements of a session, when its {@link TransactionMachine} says so. */
+final class StatementRunner {
+    private static final SqlError BLIND_WRITES_COMMITTED = SqlError.of(
+                    SqlState.WARNING,
+                    "this statement committed the earlier writes of its pipeline, and a later error cannot roll them back;"
+                            + " use atomic mode to commit a pipeline as one unit")
+            .withHint("SET tidemark.pipeline_mode = 'atomic'");
+
+    private final SessionResources resources;
+    private final StatementQueue queue;
+    private final PipelineHistory history;
+    private @Nullable OpenTransaction transaction;
+    private long sessionTransactionCount;
+    private boolean commitEnded;
+
+    /** How a commit round ends. */
+    enum Ending {
+        /** With the last queued statement, which the client takes as the acknowledgment. */
+        IMPLICIT_COMMIT,
+        /** With a COMMIT statement. */
+        EXPLICIT_COMMIT,
+        /** Just before the current statement. */
+        DDL,
+        ROLLBACK
+    }
+
+    StatementRunner(SessionResources resources, StatementQueue queue, PipelineHistory history) {
+        this.resources = resources;
+        this.queue = queue;
+        this.history = history;
+    }
+
+    int getBufferedCount() {
+        return transaction == null ? 0 : transaction.getBufferedCount();
+    }
+
+    boolean hasOpenTransaction() {
+        return transaction != null;
+    }
+
+    /** Returns whether the last round reached its commit, as opposed to failing in one of its statements. */
+    boolean hasCommitEnded() {
+        return commitEnded;
+    }
+
+    /** Runs a query at the snapshot of the open transaction. */
+    StatementResult runQuery(Statement statement) {
+        return getTransaction().runQuery(statement);
+    }
+
+    /** Runs a query that shares its snapshot with no other statement. */
+    StatementResult runSingleQuery(Statement statement, @Nullable Long asOfTimestamp) {
+        OpenTransaction single = new OpenTransaction(resources, asOfTimestamp, true);
+        try {
+            return single.runQuery(statement);
+        } finally {
+            single.release();
+        }
+    }
+
+    /** Answers the queue, which holds only blind writes and queries, without committing. */
+    void bufferQueue() {
+        List<QueuedStatement> statements = queue.getPrefix(queue.getSize());
+        if (statements.isEmpty()) {
+            return;
+        }
+        queue.answerPrefix(statements.size(), index -> {
+            QueuedStatement queued = statements.get(index);
+            if (index == 0 && statements.size() > 1 && queue.hasWrites()) {
+                getTransaction()
+                        .prefetch(Lists.transform(
+                                statements, statement -> statement.parts().getFirst()));
+            }
+            Statement statement = queued.parts().getFirst();
+            queued.receiver()
+                    .receiveResult(
+                            queued.kind() == StatementKind.QUERY
+                                    ? runQuery(statement)
+                                    : getTransaction().buffer(statement),
+                            null);
+        });
+    }
+
+    /** Commits the buffered writes and the first {@code count} queued statements in one round, and answers the latter. */
+    void commitPrefix(int count, boolean split, Ending ending) {
+        OpenTransaction committing = getTransaction();
+        transaction = null;
+        try {
+            boolean abort = ending == Ending.ROLLBACK;
+            CommitRound round = new CommitRound(
+                    committing,
+                    queue.getPrefix(count),
+                    split,
+                    abort,
+                    abort ? this::allocateSessionTransactionId : this::allocateTransactionId);
+            commitEnded = !round.hasFailedStatement();
+            answerRound(round, count, ending);
+        } finally {
+            committing.release();
+        }
+    }
+
+    /** Commits the buffered writes because DDL follows them, with the warning that a read-dependent write would send. */
+    void commitBufferedWritesBeforeDdl() {
+        commitPrefix(0, true, Ending.DDL);
+        resources.sendNotice(Severity.WARNING, BLIND_WRITES_COMMITTED);
+    }
+
+    private void answerRound(CommitRound round, int count, Ending ending) {
+        // The history comes first, because sending a result can fail.
+        Queue<PendingNotice> notices = new ArrayDeque<>(1);
+        round.visitCommits(history.getStatementCount() - (ending == Ending.DDL ? 1 : 0), (lastNumber, timestamp) -> {
+            recordCommit(lastNumber, timestamp);
+            notices.add(new PendingNotice(lastNumber, timestamp));
+        });
+        if (round.getErrorTimestamp() != 0) {
+            resources.settings().setCommitTimestamp(round.getErrorTimestamp());
+        }
+        SqlError error = round.getError();
+        List<QueuedStatement> statements = queue.getPrefix(count);
+        int[] sentCount = {0};
+        try {
+            queue.answerPrefix(count, index -> {
+                sendCommitNotices(notices, statements.get(index).number());
+                if (error != null
+                        && (!round.hasResult(index) || (index == count - 1 && ending == Ending.IMPLICIT_COMMIT))) {
+                    throw error.toException();
+                }
+                if (round.hasCommittedBlindWrites(index)) {
+                    resources.sendNotice(Severity.WARNING, BLIND_WRITES_COMMITTED);
+                }
+                sentCount[0]++;
+                round.sendResult(index);
+            });
+        } finally {
+            round.closeUnsentResults(sentCount[0]);
+        }
+        sendCommitNotices(notices, Integer.MAX_VALUE);
+        if (error != null) {
+            throw error.toException();
+        }
+    }
+
+    private record PendingNotice(int lastNumber, long timestamp) {}
+
+    private void sendCommitNotices(Queue<PendingNotice> notices, int maxNumber) {
+        while (!notices.isEmpty() && notices.element().lastNumber() <= maxNumber) {
+            sendCommitNotice(notices.remove().timestamp());
+        }
+    }
+
+    void sendCommitNotice(long timestamp) {
+        if (resources.settings().getValues().reportCommits()) {
+            resources
+                    .writer()
+                    .writeDiagnostic(
+                            Severity.NOTICE,
+                            SqlError.of(SqlState.SUCCESSFUL_COMPLETION, "committed at timestamp " + timestamp));
+        }
+    }
+
+    void recordCommit(int lastNumber, long timestamp) {
+        history.addCommit(lastNumber, timestamp);
+        resources.settings().setCommitTimestamp(timestamp);
+        resources.settings().commit();
+        resources.metrics().recordTransaction();
+    }
+
+    TransactionId allocateTransactionId() {
+        String requestName = resources.settings().allocateRequestName();
+        return requestName == null ? allocateSessionTransactionId() : new TransactionId.Request(requestName);
+    }
+
+    TransactionId allocateSessionTransactionId() {
+        return new TransactionId.Session(resources.activity().getSessionId(), ++sessionTransactionCount);
+    }
+
+    void rollBackTo(int bufferedCount) {
+        if (bufferedCount < getBufferedCount()) {
+            getTransaction().rollBackTo(bufferedCount);
+        }
+    }
+
+    /** Discards the buffered writes and the snapshot. */
+    void closeTransaction() {
+        commitEnded = false;
+        if (transaction != null) {
+            transaction.release();
+            transaction = null;
+        }
+    }
+
+    private OpenTransaction getTransaction() {
+        if (transaction == null) {
+            transaction = new OpenTransaction(resources, null, false);
+        }
+        return transaction;
+    }
+}

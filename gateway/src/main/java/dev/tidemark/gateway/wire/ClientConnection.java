@@ -1,0 +1,172 @@
+package dev.tidemark.gateway.wire;
+
+import dev.tidemark.core.Cancellation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects a channel to the one thread that blocks on it. Both directions are bounded, by TCP flow control. */
+public final class ClientConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+
+    /** The socket is not read while this many bytes wait for the session. */
+    private static final int MAX_QUEUED_INPUT_BYTES = 128 << 10;
+
+    /** How long a closing connection waits for a client that does not read its last messages. */
+    private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
+
+    private final Channel channel;
+    private final Queue<byte[]> chunks = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger queuedBytes = new AtomicInteger();
+    private volatile @Nullable Thread waitingThread;
+    private volatile boolean closed;
+
+    public ClientConnection(Channel channel) {
+        this.channel = channel;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf buffer = (ByteBuf) message;
+        byte[] chunk = ByteBufUtil.getBytes(buffer);
+        buffer.release();
+        if (queuedBytes.addAndGet(chunk.length) > MAX_QUEUED_INPUT_BYTES) {
+            channel.config().setAutoRead(false);
+        }
+        chunks.add(chunk);
+        wakeUp();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        closed = true;
+        wakeUp();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // A TLS exception can quote the received bytes, which may hold a password.
+        LOGGER.debug("closing the connection from {} after {}", channel.remoteAddress(), cause.getClass());
+        channel.close();
+    }
+
+    /** Returns the next bytes that have arrived, or null. */
+    byte @Nullable [] pollChunk() {
+        byte[] chunk = chunks.poll();
+        if (chunk != null) {
+            int remainingBytes = queuedBytes.addAndGet(-chunk.length);
+            if (remainingBytes <= MAX_QUEUED_INPUT_BYTES && remainingBytes + chunk.length > MAX_QUEUED_INPUT_BYTES) {
+                channel.eventLoop()
+                        .execute(() -> channel.config().setAutoRead(queuedBytes.get() <= MAX_QUEUED_INPUT_BYTES));
+            }
+        }
+        return chunk;
+    }
+
+    /** Blocks for the next bytes. {@code interruptCheck} runs after each {@link #wakeUp} and throws to end the wait. */
+    byte[] takeChunk(Runnable interruptCheck) {
+        waitingThread = Thread.currentThread();
+        try {
+            while (true) {
+                boolean wasClosed = closed;
+                byte[] chunk = pollChunk();
+                if (chunk != null) {
+                    return chunk;
+                }
+                if (wasClosed) {
+                    throw new ConnectionClosedException();
+                }
+                interruptCheck.run();
+                LockSupport.park(this);
+            }
+        } finally {
+            waitingThread = null;
+        }
+    }
+
+    /** Makes a thread that waits for input run its interrupt check. Any thread may call it. */
+    public void wakeUp() {
+        LockSupport.unpark(waitingThread);
+    }
+
+    ByteBuf allocateBuffer(int initialBytes) {
+        return channel.alloc().ioBuffer(initialBytes);
+    }
+
+    void send(ByteBuf buffer) {
+        channel.writeAndFlush(buffer, channel.voidPromise());
+    }
+
+    /** Blocks while the unsent output is above the channel's high water mark. A closed connection discards output. */
+    void awaitWritable(Cancellation cancellation) {
+        if (!channel.isWritable() && !closed) {
+            CompletableFuture<Boolean> sent = new CompletableFuture<>();
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(result -> sent.complete(result.isSuccess()));
+            cancellation.await(sent);
+        }
+    }
+
+    /** Accepts an SSLRequest. Plaintext that is already queued would count as authenticated, so it ends the connection. */
+    CompletableFuture<?> startTls(SslContext context) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (queuedBytes.get() > 0) {
+                        chunks.clear();
+                        channel.close();
+                        return;
+                    }
+                    SSLEngine engine = context.newEngine(channel.alloc());
+                    channel.pipeline().addFirst(new SslHandler(engine, true));
+                    channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {'S'}));
+                },
+                channel.eventLoop());
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** Runs {@code listener} on the event loop when the connection has closed. */
+    public void addCloseListener(Runnable listener) {
+        channel.closeFuture().addListener(_ -> listener.run());
+    }
+
+    public String getClientAddress() {
+        return channel.remoteAddress() instanceof InetSocketAddress address
+                ? address.getHostString() + ":" + address.getPort()
+                : "";
+    }
+
+    /** Closes the connection once the pending output is sent, or after a timeout. Any thread may call it. */
+    public void close() {
+        if (!closed) {
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            closeAfterTimeout();
+        }
+    }
+
+    /** Closes the connection soon, even if its thread is blocked on a client that does not read. */
+    public void closeAfterTimeout() {
+        Future<?> timeout =
+                channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        addCloseListener(() -> timeout.cancel(false));
+    }
+}
