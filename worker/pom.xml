@@ -14,8 +14,9 @@
       <artifactId>tidemark-commit</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-transport</artifactId>
+      <type>test-jar</type>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,95 @@
+package dev.tidemark.worker.store;
+
+import java.util.List;
+/** Chooses adjacent layers to merge. It is size-tiered, so an entry is rewritten a logarithmic number of times. */
+final class CompactionPolicy {
+    private static final int MIN_MERGE_WIDTH = 4;
+    /** A layer joins a merge if it is at most this many times as large as the newer layers of that merge together. */
+    private static final int SIZE_RATIO = 2;
+    /** Smaller layers count as this size, because their cost to readers is not related to their size. */
+    private static final long MIN_LAYER_BYTES = 64 << 10;
+    /** All layers are merged when at least one entry in this many can be discarded. */
+    private static final int GARBAGE_RATIO = 4;
+
+    private CompactionPolicy() {}
+
+    /** Returns the oldest layers that can be removed without being read. */
+    static List<Layer> selectExpiredLayers(List<Layer> layers, KeyspaceOptions options, Horizon horizon) {
+        long oldestNeededTimestamp = switch (options.retention()) {
+            case VISIBLE_VERSIONS -> 0;
+            case UNTIL_EXPIRY -> horizon.expiryTimestamp();
+            case RECENT_LAYERS -> horizon.since() + 1;
+        };
+        List<Layer> stored = getStoredLayers(layers);
+        int start = stored.size();
+        while (start > 0 && stored.get(start - 1).getMaxTimestamp() < oldestNeededTimestamp) {
+            start--;
+        }
+        return stored.subList(start, stored.size());
+    }
+
+    /** Returns the inputs of the most useful merge, newest first, or an empty list. */
+    static List<Layer> selectInputs(List<Layer> layers, KeyspaceOptions options, Horizon horizon) {
+        List<Layer> stored = getStoredLayers(layers);
+        if (stored.isEmpty() || options.retention() == KeyspaceOptions.Retention.RECENT_LAYERS) {
+            return List.of();
+        }
+        boolean expires = options.retention() == KeyspaceOptions.Retention.UNTIL_EXPIRY;
+        if (expires && isMostlyExpired(stored.getLast(), horizon)) {
+            return List.of(stored.getLast());
+        }
+        if (!expires && hasExcessGarbage(stored, horizon)) {
+            return stored;
+        }
+        for (int start = 0; start + MIN_MERGE_WIDTH <= stored.size(); start++) {
+            List<Layer> tier = selectTier(stored.subList(start, stored.size()));
+            if (tier.size() >= MIN_MERGE_WIDTH) {
+                return tier;
+            }
+        }
+        return stored.stream()
+                .filter(layer -> layer instanceof DeltaLayer && layer.getByteCount() > MIN_LAYER_BYTES)
+                .limit(1)
+                .toList();
+    }
+
+    /** Returns the layers that are older than every memtable. */
+    private static List<Layer> getStoredLayers(List<Layer> layers) {
+        int start = layers.size();
+        while (!(layers.get(start - 1) instanceof Memtable)) {
+            start--;
+        }
+        return layers.subList(start, layers.size());
+    }
+
+    private static List<Layer> selectTier(List<Layer> candidates) {
+        long totalBytes = getWeight(candidates.getFirst());
+        int width = 1;
+        while (width < candidates.size() && getWeight(candidates.get(width)) <= SIZE_RATIO * totalBytes) {
+            totalBytes += getWeight(candidates.get(width++));
+        }
+        return candidates.subList(0, width);
+    }
+
+    private static long getWeight(Layer layer) {
+        return Math.max(MIN_LAYER_BYTES, layer.getByteCount());
+    }
+
+    /** A full merge removes all that this counts, so the same layers are never merged twice for this reason. */
+    private static boolean hasExcessGarbage(List<Layer> stored, Horizon horizon) {
+        long entryCount = 0;
+        long discardableCount = 0;
+        for (Layer layer : stored) {
+            entryCount += layer.getEntryCount();
+            if (layer.getMaxTimestamp() <= horizon.since() && layer instanceof RunLayer runLayer) {
+                discardableCount += runLayer.run().getSummary().obsoleteCount();
+            }
+        }
+        return discardableCount > 0 && discardableCount * GARBAGE_RATIO >= entryCount;
+    }
+
+    private static boolean isMostlyExpired(Layer layer, Horizon horizon) {
+        long expiry = horizon.expiryTimestamp();
+        return expiry - layer.getMinTimestamp() > layer.getMaxTimestamp() - expiry && expiry > layer.getMinTimestamp();
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tidemark.worker.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/** The sum of delta runs, made visible at one timestamp. Creating it costs nothing; compaction later rewrites it. */
+public record DeltaLayer(List<Run> runs, ValueKind kind, long timestamp) implements Layer {
+    @Override
+    public long getMinTimestamp() {
+        return timestamp;
+    }
+
+    @Override
+    public long getMaxTimestamp() {
+        return timestamp;
+    }
+
+    @Override
+    public long getByteCount() {
+        return runs.stream().mapToLong(Run::getByteCount).sum();
+    }
+
+    @Override
+    public long getEntryCount() {
+        return runs.stream().mapToLong(run -> run.getSummary().entryCount()).sum();
+    }
+
+    @Override
+    public List<Run> getRuns() {
+        return runs;
+    }
+
+    @Override
+    public Cursor openCursor() {
+        return openCursor(runs, kind instanceof ValueKind.Replacing);
+    }
+
+    /** Returns a cursor whose values are the summed deltas themselves. */
+    public Cursor openDeltaCursor() {
+        return openCursor(runs, false);
+    }
+
+    @Override
+    public @Nullable Cursor openCursorForKey(byte[] key, long keyHash, @Nullable Cursor previousCursor) {
+        List<Run> candidates = new ArrayList<>(0);
+        for (Run run : runs) {
+            if (run.mightContain(key, keyHash)) {
+                candidates.add(run);
+            }
+        }
+        if (candidates.isEmpty()) {
+            return null;
+        }
+        // Other keys may have deltas in the omitted runs, so their partial sums must not be resolved.
+        Cursor deltas = new SingleKeyCursor(mergeRuns(candidates), key);
+        return new DeltaCursor(deltas, kind, timestamp, kind instanceof ValueKind.Replacing);
+    }
+
+    private Cursor openCursor(List<Run> inputs, boolean resolvesDiffLists) {
+        return new DeltaCursor(mergeRuns(inputs), kind, timestamp, resolvesDiffLists);
+    }
+
+    private static Cursor mergeRuns(List<Run> inputs) {
+        return inputs.size() == 1
+                ? new RunCursor(inputs.getFirst())
+                : new MergeCursor(inputs.stream().<Cursor>map(RunCursor::new).toList());
+    }
+
+    /** Ends its input at the first entry of another key. */
+    private static final class SingleKeyCursor extends Cursor {
+        private final Cursor input;
+        private final byte[] selectedKey;
+
+        SingleKeyCursor(Cursor input, byte[] selectedKey) {
+            this.input = input;
+            this.selectedKey = selectedKey;
+        }
+
+        @Override
+        boolean seek(byte[] targetKey, int targetLength, long targetTimestamp) {
+            return input.seek(targetKey, targetLength, targetTimestamp) && loadEntry();
+        }
+
+        @Override
+        public boolean next() {
+            return input.next() && loadEntry();
+        }
+
+        private boolean loadEntry() {
+            setEntry(input);
+            return compareKey(selectedKey) == 0;
+        }
+    }
+}

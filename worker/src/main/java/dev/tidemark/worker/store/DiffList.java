@@ -1,0 +1,55 @@
+package dev.tidemark.worker.store;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Multiset;
+import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.codec.ByteWriter;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+/** Encodes the change of one key as a sequence of values, each preceded by its diff. */
+public final class DiffList {
+    private static final int MAX_HEADER_BYTES = 8;
+
+    private DiffList() {}
+
+    public static byte[] encode(byte[] value, long diff) {
+        ByteWriter writer = new ByteWriter(value.length + 2 * MAX_HEADER_BYTES);
+        write(writer, value, diff);
+        return writer.toByteArray();
+    }
+
+    public static void write(ByteWriter writer, byte[] value, long diff) {
+        writer.writeSigned(diff);
+        writer.writeBytes(value);
+    }
+
+    public static void forEach(ByteReader list, ObjLongConsumer<byte[]> consumer) {
+        while (list.hasRemaining()) {
+            long diff = list.readSigned();
+            consumer.accept(list.readBytes(), diff);
+        }
+    }
+
+    /** Returns the net number of values that {@code list} adds. */
+    public static long sumDiffs(ByteReader list) {
+        long sum = 0;
+        while (list.hasRemaining()) {
+            sum += list.readSigned();
+            list.skip(list.readCount());
+        }
+        return sum;
+    }
+
+    /** Returns the consolidated sum of two lists, or null if it is empty. */
+    static byte @Nullable [] add(byte[] left, byte[] right) {
+        Multiset<Bytes> values = new Multiset<>();
+        forEach(new ByteReader(left), (value, diff) -> values.add(Bytes.wrap(value), diff));
+        forEach(new ByteReader(right), (value, diff) -> values.add(Bytes.wrap(value), diff));
+        if (values.isEmpty()) {
+            return null;
+        }
+        ByteWriter sum = new ByteWriter(left.length + right.length + 2 * MAX_HEADER_BYTES);
+        values.forEach((value, diff) -> write(sum, value.getArray(), diff));
+        return sum.toByteArray();
+    }
+}

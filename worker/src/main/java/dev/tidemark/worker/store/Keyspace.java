@@ -1,0 +1,174 @@
+package dev.tidemark.worker.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+/**
+ * An ordered map from keys to timestamped values. The apply thread writes it in timestamp order, background tasks replace
+ * its immutable layers, and any thread reads it. It owns the runs of its layers.
+ */
+public final class Keyspace {
+    private final RunDirectory directory;
+    private final KeyspaceOptions options;
+    private final AtomicBoolean compacting = new AtomicBoolean();
+    private Memtable memtable = new Memtable();
+    private Cursor memtableCursor = memtable.openCursor();
+    /** Newest first. The first layer is the writable memtable. */
+    private volatile List<Layer> layers;
+
+    private volatile long completeSince;
+    private volatile boolean dropped;
+
+    /**
+     * Creates a keyspace that takes ownership of {@code immutableLayers}.
+     *
+     * @param completeSince see {@link #isCompleteAt}; {@link Long#MAX_VALUE} until {@link #addBaseLayer} is called
+     */
+    public Keyspace(RunDirectory directory, KeyspaceOptions options, List<Layer> immutableLayers, long completeSince) {
+        this.directory = directory;
+        this.options = options;
+        this.completeSince = completeSince;
+        this.layers = Stream.concat(Stream.of(memtable), immutableLayers.stream()).toList();
+    }
+
+    public KeyspaceOptions getOptions() {
+        return options;
+    }
+
+    /** Returns all layers, newest first. */
+    public List<Layer> getLayers() {
+        return layers;
+    }
+
+    public long getCompleteSince() {
+        return completeSince;
+    }
+
+    /** Returns false if the keyspace is derived from existing rows and had not been built at {@code timestamp}. */
+    public boolean isCompleteAt(long timestamp) {
+        return completeSince <= timestamp;
+    }
+
+    public boolean isBuilding() {
+        return completeSince == Long.MAX_VALUE;
+    }
+
+    public boolean isDropped() {
+        return dropped;
+    }
+
+    public Snapshot openSnapshot(long timestamp) {
+        return new Snapshot(layers, options.kind(), timestamp);
+    }
+
+    /** Sets {@code key} to {@code value} or deletes it; in an additive keyspace, adds {@code value}. Apply thread only. */
+    public void write(byte[] key, long timestamp, byte @Nullable [] value) {
+        if (options.kind() instanceof ValueKind.Additive additive) {
+            Cursor previous = findUnsealedVersion(key);
+            memtable.put(key, timestamp, previous == null ? value : additive.addDeltas(previous.copyValue(), value));
+        } else {
+            memtable.put(key, timestamp, value);
+        }
+    }
+
+    /** Returns a cursor at the newest version of {@code key} in the writable memtable, if any. Apply thread only. */
+    public @Nullable Cursor findUnsealedVersion(byte[] key) {
+        return memtableCursor.seek(key) && memtableCursor.compareKey(key) == 0 ? memtableCursor : null;
+    }
+
+    public long getUnsealedBytes() {
+        return memtable.getByteCount();
+    }
+
+    /** Starts a new memtable and returns the other layers, which are all immutable. Apply thread only. */
+    public synchronized List<Layer> sealMemtable() {
+        if (memtable.getEntryCount() > 0) {
+            memtable = new Memtable();
+            memtableCursor = memtable.openCursor();
+            spliceLayers(0, 0, List.of(memtable));
+        }
+        return layers.subList(1, layers.size());
+    }
+
+    /** Makes {@code deltaRuns} visible at {@code timestamp}, and becomes an owner of them. Apply thread only. */
+    public synchronized void commitDeltas(List<Run> deltaRuns, long timestamp) {
+        List<Run> runs = deltaRuns.stream()
+                .filter(run -> run.getSummary().entryCount() > 0)
+                .map(Run::retain)
+                .toList();
+        if (!runs.isEmpty()) {
+            sealMemtable();
+            spliceLayers(1, 1, List.of(new DeltaLayer(runs, options.kind(), timestamp)));
+        }
+    }
+
+    /** Completes a build with the contents at {@code timestamp}, and takes ownership of {@code deltaRuns}. */
+    public synchronized void addBaseLayer(List<Run> deltaRuns, long timestamp) {
+        if (dropped) {
+            directory.release(deltaRuns);
+            return;
+        }
+        if (!deltaRuns.isEmpty()) {
+            spliceLayers(layers.size(), layers.size(), List.of(new DeltaLayer(deltaRuns, options.kind(), timestamp)));
+        }
+        completeSince = timestamp;
+    }
+
+    /** Writes {@code sealed} to a run, which replaces it. The result stays readable while the caller holds its pin. */
+    public RunLayer flushMemtable(Memtable sealed, Horizon horizon) {
+        RunLayer result = new LayerMerger(directory, options, horizon).merge(List.of(sealed), false);
+        replaceLayers(List.of(sealed), result);
+        return result;
+    }
+
+    /** Returns the next compaction if one is due and none is running. The caller must run it while holding a pin. */
+    public @Nullable Runnable planCompaction(Horizon horizon) {
+        if (dropped || !compacting.compareAndSet(false, true)) {
+            return null;
+        }
+        // A build adds the base layer first, so this order of reads never mistakes another layer for the oldest.
+        boolean hasBaseLayer = !isBuilding();
+        List<Layer> current = layers;
+        List<Layer> expired = CompactionPolicy.selectExpiredLayers(current, options, horizon);
+        if (!expired.isEmpty()) {
+            replaceLayers(expired, null);
+        }
+        List<Layer> inputs = expired.isEmpty() ? CompactionPolicy.selectInputs(current, options, horizon) : List.of();
+        if (inputs.isEmpty() || !hasBaseLayer) {
+            compacting.set(false);
+            return null;
+        }
+        boolean includesOldestLayer = inputs.getLast() == current.getLast();
+        return () -> {
+            replaceLayers(inputs, new LayerMerger(directory, options, horizon).merge(inputs, includesOldestLayer));
+            compacting.set(false);
+        };
+    }
+
+    /** Releases all runs. Readers that already hold a pin can finish. */
+    public synchronized void drop() {
+        dropped = true;
+        layers.forEach(layer -> directory.release(layer.getRuns()));
+    }
+
+    private synchronized void replaceLayers(List<Layer> inputs, @Nullable RunLayer output) {
+        boolean keepsOutput = output != null && output.getEntryCount() > 0 && !dropped;
+        if (!dropped) {
+            int start = layers.indexOf(inputs.getFirst());
+            spliceLayers(start, start + inputs.size(), keepsOutput ? List.of(output) : List.of());
+            inputs.forEach(layer -> directory.release(layer.getRuns()));
+        }
+        if (output != null && !keepsOutput) {
+            directory.release(output.getRuns());
+        }
+    }
+
+    private void spliceLayers(int fromIndex, int toIndex, List<Layer> replacement) {
+        List<Layer> result = new ArrayList<>(layers.subList(0, fromIndex));
+        result.addAll(replacement);
+        result.addAll(layers.subList(toIndex, layers.size()));
+        layers = List.copyOf(result);
+    }
+}

@@ -1,0 +1,22 @@
+package dev.tidemark.worker.store;
+
+/**
+ * The fixed properties of a keyspace.
+ *
+ * @param hasBloomFilters whether look-ups of whole keys are frequent enough to pay for Bloom filters
+ */
+public record KeyspaceOptions(ValueKind kind, boolean hasBloomFilters, Retention retention) {
+    /** Which versions a keyspace may discard. */
+    public enum Retention {
+        /** Those that no read at or after {@code since} can see. */
+        VISIBLE_VERSIONS,
+        /** Those, and all that were written before the expiry timestamp. */
+        UNTIL_EXPIRY,
+        /** Whole layers that end at or before {@code since}. Layers are never merged. */
+        RECENT_LAYERS
+    }
+
+    long getBloomKeyCount(long entryCount) {
+        return hasBloomFilters ? entryCount : 0;
+    }
+}

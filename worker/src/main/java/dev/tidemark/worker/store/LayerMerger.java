@@ -1,0 +1,82 @@
+package dev.tidemark.worker.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/** Rewrites adjacent layers as one run, without the versions that its horizon allows it to discard. */
+final class LayerMerger {
+    private final RunDirectory directory;
+    private final KeyspaceOptions options;
+    private final long since;
+    private final long expiryTimestamp;
+    /** Whether versions at or before {@link #since} are stored with timestamp 0, which takes one byte. */
+    private final boolean erasesOldTimestamps;
+
+    LayerMerger(RunDirectory directory, KeyspaceOptions options, Horizon horizon) {
+        this.directory = directory;
+        this.options = options;
+        this.since = horizon.since();
+        this.erasesOldTimestamps = options.retention() == KeyspaceOptions.Retention.VISIBLE_VERSIONS;
+        this.expiryTimestamp =
+                options.retention() == KeyspaceOptions.Retention.UNTIL_EXPIRY ? horizon.expiryTimestamp() : 0;
+    }
+
+    /** Merges {@code inputs}, newest first. Tombstones can be discarded only if no older layer exists. */
+    RunLayer merge(List<Layer> inputs, boolean includesOldestLayer) {
+        long entryCount = inputs.stream().mapToLong(Layer::getEntryCount).sum();
+        try (RunWriter writer = new RunWriter(directory, options.getBloomKeyCount(entryCount))) {
+            writeVersions(inputs, includesOldestLayer || options.kind() instanceof ValueKind.Additive, writer);
+            long minTimestamp = Math.max(inputs.getLast().getMinTimestamp(), expiryTimestamp);
+            return new RunLayer(writer.finish(), minTimestamp, inputs.getFirst().getMaxTimestamp());
+        }
+    }
+
+    private void writeVersions(List<Layer> inputs, boolean discardsTombstones, RunWriter writer) {
+        MergeCursor versions = new MergeCursor(inputs.stream().map(Layer::openCursor).toList());
+        OlderLayerSums olderSums = options.kind() instanceof ValueKind.Additive && inputs.size() > 1
+                ? new OlderLayerSums(inputs, options.kind())
+                : null;
+        KeyBuffer completedKey = new KeyBuffer();
+        boolean found = versions.seek(Cursor.NO_BYTES);
+        while (found) {
+            if (olderSums != null) {
+                olderSums.addToCurrentVersion(versions);
+            }
+            long timestamp = versions.timestamp;
+            boolean isLastVisible = timestamp <= since;
+            if (timestamp >= expiryTimestamp && !(isLastVisible && discardsTombstones && versions.isTombstone())) {
+                writer.append(versions, isLastVisible && erasesOldTimestamps ? 0 : timestamp);
+            }
+            if (isLastVisible) {
+                completedKey.copyFrom(versions);
+            }
+            do {
+                found = versions.next();
+            } while (found && isLastVisible && completedKey.matches(versions));
+        }
+    }
+
+    /** Turns the running sum of one additive input into the running sum of all inputs. */
+    private static final class OlderLayerSums {
+        private final Snapshot finalValues;
+        private final ValueKind kind;
+        private final KeyBuffer key = new KeyBuffer();
+        private int inputIndex = -1;
+        private byte @Nullable [] olderSum;
+
+        OlderLayerSums(List<Layer> inputs, ValueKind kind) {
+            this.finalValues = new Snapshot(inputs, kind, Long.MAX_VALUE);
+            this.kind = kind;
+        }
+
+        void addToCurrentVersion(MergeCursor versions) {
+            if (inputIndex != versions.getInputIndex() || !key.matches(versions)) {
+                inputIndex = versions.getInputIndex();
+                key.copyFrom(versions);
+                olderSum = finalValues.get(key.toByteArray(), inputIndex + 1);
+            }
+            if (olderSum != null) {
+                versions.setValue(kind.addDeltas(olderSum, versions.copyValue()));
+            }
+        }
+    }
+}

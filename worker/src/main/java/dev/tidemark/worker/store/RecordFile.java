@@ -1,0 +1,59 @@
+package dev.tidemark.worker.store;
+
+import com.google.common.base.Verify;
+import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.codec.Codec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** A file that holds one record between a format version and a checksum, and is replaced atomically. */
+public record RecordFile<T>(Path path, Codec<T> codec) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** Returns the record, or null if the file does not exist. Throws {@link CorruptDataException} if it is damaged. */
+    public @Nullable T read() throws IOException {
+        if (!Files.exists(path)) {
+            return null;
+        }
+        byte[] contents = Files.readAllBytes(path);
+        int length = contents.length - Integer.BYTES;
+        if (length < Integer.BYTES
+                || Checksums.compute(contents, 0, length) != ByteBuffer.wrap(contents).getInt(length)) {
+            throw new CorruptDataException(path, "the checksum differs");
+        }
+        ByteReader reader = new ByteReader(contents, 0, length);
+        int version = reader.readFixedInt();
+        Verify.verify(version == FORMAT_VERSION, "%s has format version %s; expected %s", path, version, FORMAT_VERSION);
+        return codec.read(reader);
+    }
+
+    /** Replaces the record durably. The names of the other files in the directory become durable before it does. */
+    public void write(T record) throws IOException {
+        ByteWriter writer = new ByteWriter(1 << 10);
+        writer.writeFixedInt(FORMAT_VERSION);
+        codec.write(writer, record);
+        writer.writeFixedInt(Checksums.compute(writer.getArray(), 0, writer.getLength()));
+        Path temporaryFile = path.resolveSibling(path.getFileName() + ".tmp");
+        Files.write(temporaryFile, writer.toByteArray());
+        syncPath(temporaryFile);
+        Path directory = Objects.requireNonNull(path.getParent());
+        syncPath(directory);
+        Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(directory);
+    }
+
+    /** Makes the contents of a file, or the entries of a directory, durable. */
+    public static void syncPath(Path fileOrDirectory) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrDirectory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

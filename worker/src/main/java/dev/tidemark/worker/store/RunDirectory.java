@@ -1,0 +1,180 @@
+package dev.tidemark.worker.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.DirectoryStream;
+
+/**
+ * Owns the run files of one replica and decides when they may be deleted. Any thread may use it.
+ *
+ * <p>A run becomes garbage when its last owner releases it. It is deleted after a checkpoint that does not list it is
+ * durable, and after every {@link Pin} that was acquired before then is closed. Readers therefore pay for one counter and
+ * not for one per run.
+ */
+public final class RunDirectory implements AutoCloseable {
+    private static final String SUFFIX = ".run";
+    private static final long CLOSE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final Path path;
+    private final AtomicLong lastId = new AtomicLong();
+    private final Map<Long, Run> runs = new ConcurrentHashMap<>();
+    private final Queue<Run> garbage = new ConcurrentLinkedQueue<>();
+    private final AtomicLong garbageBytes = new AtomicLong();
+    private final Deque<Pin> retiredPins = new ArrayDeque<>();
+    private volatile Pin currentPin = new Pin();
+    private volatile boolean closed;
+
+    /** Keeps mapped every run that its holder can reach. Each successful acquisition must be closed once. */
+    public static final class Pin implements AutoCloseable {
+        private final AtomicInteger holderCount = new AtomicInteger();
+        private List<Run> protectedGarbage = List.of();
+
+        @Override
+        public void close() {
+            holderCount.decrementAndGet();
+        }
+    }
+
+    /** Opens the directory {@code path}, and deletes the run files other than those with {@code retainedIds}. */
+    public RunDirectory(Path path, Set<Long> retainedIds) throws IOException {
+        this.path = path;
+        Set<Path> retainedFiles = retainedIds.stream().map(this::getFile).collect(Collectors.toSet());
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*" + SUFFIX)) {
+            for (Path file : files) {
+                if (!retainedFiles.contains(file)) {
+                    Files.delete(file);
+                }
+            }
+        }
+        retainedIds.forEach(id -> lastId.accumulateAndGet(id, Math::max));
+    }
+
+    public static Path getFile(Path directory, long runId) {
+        return directory.resolve(runId + SUFFIX);
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    /** Returns the run with {@code id}, mapping it if necessary, and makes the caller an owner of it. */
+    public Run openRun(long id) {
+        return runs.computeIfAbsent(id, _ -> Run.open(id, getFile(id))).retain();
+    }
+
+    /** Returns the run with {@code id} if it has not been deleted. The caller must hold a pin. */
+    public @Nullable Run findRun(long id) {
+        return runs.get(id);
+    }
+
+    /** Returns a pin, or null if the directory is closed. */
+    public @Nullable Pin tryPin() {
+        while (true) {
+            Pin pin = currentPin;
+            pin.holderCount.incrementAndGet();
+            if (pin == currentPin && !closed) {
+                return pin;
+            }
+            pin.close();
+            if (closed) {
+                return null;
+            }
+        }
+    }
+
+    /** Ends one ownership of each of {@code ownedRuns}, which the owner must no longer expose to new readers. */
+    public void release(Collection<Run> ownedRuns) {
+        for (Run run : ownedRuns) {
+            if (run.removeOwner()) {
+                garbageBytes.addAndGet(run.getByteCount());
+                garbage.add(run);
+            }
+        }
+    }
+
+    /** Returns the size of the released runs that wait for a checkpoint. */
+    public long getGarbageBytes() {
+        return garbageBytes.get();
+    }
+
+    public long getByteCount() {
+        return runs.values().stream().mapToLong(Run::getByteCount).sum();
+    }
+
+    /** Removes and returns the released runs. A checkpoint that is captured afterwards lists none of them. */
+    public List<Run> drainGarbage() {
+        List<Run> drained = new ArrayList<>();
+        for (Run run = garbage.poll(); run != null; run = garbage.poll()) {
+            garbageBytes.addAndGet(-run.getByteCount());
+            drained.add(run);
+        }
+        return drained;
+    }
+
+    /** Marks {@code unlistedRuns}, which the durable checkpoint does not list, for {@link #deleteUnpinnedRuns}. */
+    public synchronized void scheduleDeletion(List<Run> unlistedRuns) {
+        currentPin.protectedGarbage = unlistedRuns;
+        retiredPins.add(currentPin);
+        currentPin = new Pin();
+    }
+
+    public synchronized void deleteUnpinnedRuns() throws IOException {
+        while (!closed && !retiredPins.isEmpty() && retiredPins.getFirst().holderCount.get() == 0) {
+            for (Run run : retiredPins.removeFirst().protectedGarbage) {
+                runs.remove(run.getId());
+                run.unmap();
+                Files.delete(getFile(run.getId()));
+            }
+        }
+    }
+
+    /** Refuses new pins, cancels the writers, waits for the existing pins and unmaps all runs. The files remain. */
+    @Override
+    public void close() {
+        closed = true;
+        while (isPinned()) {
+            LockSupport.parkNanos(CLOSE_POLL_NANOS);
+        }
+        synchronized (this) {
+            runs.values().forEach(Run::unmap);
+            runs.clear();
+        }
+    }
+
+    /** Throws {@link CancellationException} if the directory is closing. Long tasks call it regularly. */
+    public void checkOpen() {
+        if (closed) {
+            throw new CancellationException(path + " is closed");
+        }
+    }
+
+    long allocateId() {
+        return lastId.incrementAndGet();
+    }
+
+    Path getFile(long runId) {
+        return getFile(path, runId);
+    }
+
+    private synchronized boolean isPinned() {
+        return currentPin.holderCount.get() > 0 || retiredPins.stream().anyMatch(pin -> pin.holderCount.get() > 0);
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tidemark.worker.store;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.codec.ByteWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+
+/** Writes the file of a {@link Run} from entries in cursor order. Not thread-safe. */
+final class RunWriter implements AutoCloseable {
+    /** A point read copies, verifies and decodes one block, so blocks are small. The index costs 16 bytes for each. */
+    private static final int BLOCK_BYTES = 768;
+
+    private static final int WRITE_BYTES = 256 << 10;
+
+    private final RunDirectory directory;
+    private final long id;
+    private final FileChannel channel;
+    private final ByteWriter buffer = new ByteWriter(16 * BLOCK_BYTES);
+    private final ByteWriter metadata = new ByteWriter(BLOCK_BYTES);
+    private final long[] bloomWords;
+    private final KeyBuffer previousKey = new KeyBuffer();
+    private Bytes firstKey = Bytes.EMPTY;
+    private long previousTimestamp;
+    private long writtenBytes;
+    private int blockStart;
+    private int blockCount;
+    private long entryCount;
+    private long obsoleteCount;
+
+    /** Creates a writer whose Bloom filter is sized for {@code bloomKeyCount} keys; 0 omits the filter. */
+    RunWriter(RunDirectory directory, long bloomKeyCount) {
+        this.directory = directory;
+        this.id = directory.allocateId();
+        this.bloomWords = new long[BloomFilter.getWordCount(bloomKeyCount)];
+        try {
+            channel = FileChannel.open(directory.getFile(id), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Appends the key and value of {@code entry} with {@code timestamp}. */
+    void append(Cursor entry, long timestamp) {
+        int mismatchIndex = entryCount == 0
+                ? 0
+                : Arrays.mismatch(previousKey.array, 0, previousKey.length, entry.key, 0, entry.keyLength);
+        int sharedLength = mismatchIndex < 0 ? entry.keyLength : mismatchIndex;
+        if (buffer.getLength() == blockStart) {
+            startBlock(entry);
+            sharedLength = 0;
+        }
+        buffer.writeUnsigned(sharedLength);
+        buffer.writeUnsigned(entry.keyLength - sharedLength);
+        buffer.writeRaw(entry.key, sharedLength, entry.keyLength - sharedLength);
+        buffer.writeSigned(timestamp - previousTimestamp);
+        buffer.writeUnsigned(entry.valueLength + 1);
+        if (entry.valueLength > 0) {
+            buffer.writeRaw(entry.value, entry.valueOffset, entry.valueLength);
+        }
+        if (mismatchIndex >= 0) {
+            addKey(entry);
+        }
+        obsoleteCount += mismatchIndex < 0 || entry.isTombstone() ? 1 : 0;
+        previousTimestamp = timestamp;
+        entryCount++;
+        if (buffer.getLength() - blockStart >= BLOCK_BYTES) {
+            finishBlock();
+        }
+    }
+
+    /** Completes the file and returns its run, which the caller owns. */
+    Run finish() {
+        if (buffer.getLength() > blockStart) {
+            finishBlock();
+        }
+        writeBuffer(buffer);
+        for (long word : bloomWords) {
+            metadata.writeFixedLong(word);
+        }
+        Bytes lastKey = Bytes.wrap(previousKey.toByteArray());
+        byte[] summary = Run.SUMMARY_CODEC.encode(
+                new Run.Summary(entryCount, obsoleteCount, blockCount, bloomWords.length, firstKey, lastKey));
+        metadata.writeRaw(summary, 0, summary.length);
+        metadata.writeFixedLong(writtenBytes);
+        metadata.writeFixedInt(summary.length);
+        metadata.writeFixedInt(Run.FORMAT_VERSION);
+        metadata.writeFixedInt(Checksums.compute(metadata.getArray(), 0, metadata.getLength()));
+        writeBuffer(metadata);
+        return directory.openRun(id);
+    }
+
+    @Override
+    public void close() {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void addKey(Cursor entry) {
+        previousKey.copyFrom(entry);
+        if (bloomWords.length > 0) {
+            long keyHash = Keys.getHash(entry.key, entry.keyLength);
+            bloomWords[BloomFilter.getWordIndex(keyHash, bloomWords.length)] |= BloomFilter.getMask(keyHash);
+        }
+    }
+
+    private void startBlock(Cursor entry) {
+        if (blockCount++ == 0) {
+            firstKey = Bytes.wrap(entry.copyKey());
+        }
+        metadata.writeFixedLong(Keys.getPrefix(entry.key, entry.keyLength));
+        metadata.writeFixedLong(writtenBytes + blockStart);
+        previousTimestamp = 0;
+    }
+
+    private void finishBlock() {
+        buffer.writeFixedInt(Checksums.compute(buffer.getArray(), blockStart, buffer.getLength() - blockStart));
+        if (buffer.getLength() >= WRITE_BYTES) {
+            directory.checkOpen();
+            writeBuffer(buffer);
+        }
+        blockStart = buffer.getLength();
+    }
+
+    private void writeBuffer(ByteWriter source) {
+        try {
+            // The channel stages each write in a cached direct buffer of the same size, so writes are bounded.
+            for (int offset = 0; offset < source.getLength(); ) {
+                int length = Math.min(WRITE_BYTES, source.getLength() - offset);
+                offset += channel.write(ByteBuffer.wrap(source.getArray(), offset, length));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        writtenBytes += source.getLength();
+        source.reset();
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tidemark.worker.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/** Reads a keyspace at one timestamp. The caller must hold a {@link RunDirectory.Pin}. Not thread-safe. */
+public final class Snapshot {
+    private final List<Layer> layers;
+    private final ValueKind kind;
+    private final long timestamp;
+    /** For each layer, the cursor of the previous look-up, whose buffers and current block the next one reuses. */
+    private final @Nullable Cursor[] lookUpCursors;
+
+    Snapshot(List<Layer> layers, ValueKind kind, long timestamp) {
+        this.layers = layers;
+        this.kind = kind;
+        this.timestamp = timestamp;
+        this.lookUpCursors = new Cursor[layers.size()];
+    }
+
+    /** Returns the value of {@code key}, or null if it has none. */
+    public byte @Nullable [] get(byte[] key) {
+        return get(key, 0);
+    }
+
+    /**
+     * Returns a cursor with one entry per key. Deleted keys appear as tombstones, so that the caller can bound its work;
+     * they include every key that had a value at a retained timestamp before this one.
+     */
+    public Cursor openCursor() {
+        return openCursorAfter(-1);
+    }
+
+    /** Returns the cursor of {@link #openCursor} without the layers that end at or before {@code afterTimestamp}. */
+    public Cursor openCursorAfter(long afterTimestamp) {
+        List<Cursor> cursors = new ArrayList<>(layers.size());
+        for (Layer layer : layers) {
+            if (layer.getMinTimestamp() <= timestamp && layer.getMaxTimestamp() > afterTimestamp) {
+                cursors.add(new VisibleCursor(layer.openCursor(), timestamp));
+            }
+        }
+        if (cursors.size() == 1) {
+            return cursors.getFirst();
+        }
+        return new FoldingCursor(new MergeCursor(cursors), kind instanceof ValueKind.Additive ? kind::addDeltas : null);
+    }
+
+    /** Returns the value of {@code key} in the layers from {@code firstLayerIndex} on. */
+    byte @Nullable [] get(byte[] key, int firstLayerIndex) {
+        long keyHash = Keys.getHash(key, key.length);
+        byte[] sum = null;
+        for (int index = firstLayerIndex; index < lookUpCursors.length; index++) {
+            Cursor version = findVersion(index, key, keyHash);
+            if (version != null) {
+                if (kind instanceof ValueKind.Replacing) {
+                    return version.copyValue();
+                }
+                sum = kind.addDeltas(sum, version.copyValue());
+            }
+        }
+        return sum;
+    }
+
+    private @Nullable Cursor findVersion(int layerIndex, byte[] key, long keyHash) {
+        Layer layer = layers.get(layerIndex);
+        if (layer.getMinTimestamp() > timestamp) {
+            return null;
+        }
+        Cursor cursor = layer.openCursorForKey(key, keyHash, lookUpCursors[layerIndex]);
+        if (cursor == null) {
+            return null;
+        }
+        lookUpCursors[layerIndex] = cursor;
+        return cursor.seek(key, key.length, timestamp) && cursor.compareKey(key) == 0 ? cursor : null;
+    }
+}
