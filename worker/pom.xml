@@ -18,5 +18,9 @@
       <artifactId>tidemark-transport</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
   </dependencies>
 </project>

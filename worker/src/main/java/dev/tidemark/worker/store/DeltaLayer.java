@@ -40,8 +40,18 @@ public record DeltaLayer(List<Run> runs, ValueKind kind, long timestamp) impleme
         return openCursor(runs, false);
     }
 
+    /** Returns a cursor at the summed delta of {@code key}, or null if there is none. */
+    public @Nullable Cursor findDeltaSum(byte[] key) {
+        Cursor cursor = openSingleKeyCursor(key, Keys.getHash(key, key.length), false);
+        return cursor != null && cursor.seek(key) ? cursor : null;
+    }
+
     @Override
     public @Nullable Cursor openCursorForKey(byte[] key, long keyHash, @Nullable Cursor previousCursor) {
+        return openSingleKeyCursor(key, keyHash, kind instanceof ValueKind.Replacing);
+    }
+
+    private @Nullable Cursor openSingleKeyCursor(byte[] key, long keyHash, boolean resolvesDiffLists) {
         List<Run> candidates = new ArrayList<>(0);
         for (Run run : runs) {
             if (run.mightContain(key, keyHash)) {
@@ -53,7 +63,7 @@ public record DeltaLayer(List<Run> runs, ValueKind kind, long timestamp) impleme
         }
         // Other keys may have deltas in the omitted runs, so their partial sums must not be resolved.
         Cursor deltas = new SingleKeyCursor(mergeRuns(candidates), key);
-        return new DeltaCursor(deltas, kind, timestamp, kind instanceof ValueKind.Replacing);
+        return new DeltaCursor(deltas, kind, timestamp, resolvesDiffLists);
     }
 
     private Cursor openCursor(List<Run> inputs, boolean resolvesDiffLists) {

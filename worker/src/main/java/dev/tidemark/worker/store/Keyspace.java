@@ -20,6 +20,7 @@ public final class Keyspace {
 
     private volatile long completeSince;
     private volatile boolean dropped;
+private volatile @Nullable DeletedRange deletedRange;
 
     /**
      * Creates a keyspace that takes ownership of {@code immutableLayers}.
@@ -63,14 +64,24 @@ public final class Keyspace {
         return new Snapshot(layers, options.kind(), timestamp);
     }
 
-    /** Sets {@code key} to {@code value} or deletes it; in an additive keyspace, adds {@code value}. Apply thread only. */
-    public void write(byte[] key, long timestamp, byte @Nullable [] value) {
-        if (options.kind() instanceof ValueKind.Additive additive) {
-            Cursor previous = findUnsealedVersion(key);
-            memtable.put(key, timestamp, previous == null ? value : additive.addDeltas(previous.copyValue(), value));
-        } else {
-            memtable.put(key, timestamp, value);
-        }
+    /** Starts an ascending scan of the keys from {@code lowerKey}, inclusive, to {@code upperKey}, exclusive. */
+    public RangeScan openScan(byte[] lowerKey, byte[] upperKey, long timestamp) {
+        boolean tracksDeletions = options.kind() instanceof ValueKind.Replacing;
+        return new RangeScan(openSnapshot(timestamp),
+                lowerKey, upperKey,
+                deletedRange,
+                range -> deletedRange = tracksDeletions ? range : null);
+    }
+
+    /** Sets {@code key} to {@code value}, or deletes it if that is null. Apply thread only. */
+    public void put(byte[] key, long timestamp, byte @Nullable [] value) {
+        memtable.put(key, timestamp, value);
+    }
+
+    /** Adds {@code additiveRow} to the value of {@code key} in an additive keyspace. Apply thread only. */
+    public void add(byte[] key, long timestamp, byte[] additiveRow) {
+        Cursor previous = findUnsealedVersion(key);
+        put(key, timestamp, options.kind().addDeltas(previous == null ? null : previous.copyValue(), additiveRow));
     }
 
     /** Returns a cursor at the newest version of {@code key} in the writable memtable, if any. Apply thread only. */
@@ -78,8 +89,9 @@ public final class Keyspace {
         return memtableCursor.seek(key) && memtableCursor.compareKey(key) == 0 ? memtableCursor : null;
     }
 
-    public long getUnsealedBytes() {
-        return memtable.getByteCount();
+    /** Returns the heap that the writable and the sealed memtables occupy. */
+    public long getMemtableBytes() {
+        return layers.stream().filter(Memtable.class::isInstance).mapToLong(Layer::getByteCount).sum();
     }
 
     /** Starts a new memtable and returns the other layers, which are all immutable. Apply thread only. */

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class Memtable implements Layer {
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int MAX_HEIGHT = 12;
+/** One node in 64 is linked at this level. */
+private static final int EARLIER_KEY_LEVEL = 3;
 
     // A node is an index into the array of words; these are the offsets of its fields.
     private static final int KEY_PREFIX = 0;
@@ -93,6 +95,15 @@ public final class Memtable implements Layer {
     @Override
     public Cursor openCursorForKey(byte[] key, long keyHash, @Nullable Cursor previousCursor) {
         return previousCursor != null ? previousCursor : openCursor();
+    }
+
+    /** Returns a key some dozens of entries before {@code upperKey}, or null if few entries precede that key. */
+    byte @Nullable [] findEarlierKey(byte[] upperKey) {
+        NodeCursor cursor = new NodeCursor();
+        int[] path = new int[MAX_HEIGHT];
+        findNode(cursor.array, upperKey, upperKey.length, Long.MAX_VALUE, path);
+        cursor.node = path[EARLIER_KEY_LEVEL];
+        return cursor.loadEntry() ? cursor.copyKey() : null;
     }
 
     private int allocateNode(int nodeHeight, long prefix, byte[] key, long timestamp, byte @Nullable [] value) {

@@ -105,11 +105,7 @@ public final class Run {
         return summary;
     }
 
-    /** Returns up to {@code maxLength} bytes of the file from {@code offset}. */
-    public byte[] readFile(long offset, int maxLength) {
-        return contents.asSlice(offset, Math.min(maxLength, contents.byteSize() - offset))
-                .toArray(ValueLayout.JAVA_BYTE);
-    }
+    
 
     /** Reads every block, and throws {@link CorruptDataException} if one fails its checksum. */
     public void verifyBlocks() {

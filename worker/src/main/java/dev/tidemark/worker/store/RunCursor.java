@@ -1,9 +1,13 @@
 package dev.tidemark.worker.store;
 
+import org.jspecify.annotations.Nullable;
+
 import dev.tidemark.core.codec.ByteReader;
 /** Decodes the entries of a {@link Run} from a verified copy of one block at a time. */
 final class RunCursor extends Cursor {
-    private final Run run;
+    private static final int EARLIER_BLOCK_DISTANCE = 2;
+
+private final Run run;
     private final int blockCount;
     private int block = -1;
     private int blockLength;
@@ -43,6 +47,23 @@ final class RunCursor extends Cursor {
         return hasEntry;
     }
 
+    /** Returns the first key of a block shortly before {@code upperKey}, or null if few entries precede that key. */
+    byte @Nullable [] findEarlierKey(byte[] upperKey) {
+        int earlierBlock = findBlock(upperKey, upperKey.length, Long.MAX_VALUE) - EARLIER_BLOCK_DISTANCE;
+        if (earlierBlock < 0) {
+            return null;
+        }
+        moveToBlock(earlierBlock);
+        return copyKey();
+    }
+
+    long estimateKeyCount(byte[] lowerKey, byte[] upperKey) {
+        Run.Summary summary = run.getSummary();
+        int spannedBlocks = findBlock(upperKey, upperKey.length, Long.MAX_VALUE)
+                - findBlock(lowerKey, lowerKey.length, Long.MAX_VALUE);
+        return 1 + spannedBlocks * (summary.entryCount() - summary.obsoleteCount()) / Math.max(1, blockCount);
+    }
+
     /** Detects ascending look-ups of nearby keys, which need no search of the block index. */
     private boolean isAheadInCurrentBlock(byte[] targetKey, int targetLength, long targetTimestamp) {
         return hasEntry
@@ -74,7 +95,7 @@ final class RunCursor extends Cursor {
     }
 
     /** Moves to the first entry of {@code newBlock}. */
-    void moveToBlock(int newBlock) {
+    private void moveToBlock(int newBlock) {
         if (newBlock != block) {
             value = run.readBlock(newBlock, value);
             blockLength = run.getBlockLength(newBlock);

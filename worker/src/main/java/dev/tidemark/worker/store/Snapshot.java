@@ -1,5 +1,7 @@
 package dev.tidemark.worker.store;
 
+import java.util.Arrays;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,11 @@ public final class Snapshot {
         this.lookUpCursors = new Cursor[layers.size()];
     }
 
-    /** Returns the value of {@code key}, or null if it has none. */
+    public long getTimestamp() {
+return timestamp;
+}
+
+/** Returns the value of {@code key}, or null if it has none. */
     public byte @Nullable [] get(byte[] key) {
         return get(key, 0);
     }
@@ -32,7 +38,7 @@ public final class Snapshot {
     }
 
     /** Returns the cursor of {@link #openCursor} without the layers that end at or before {@code afterTimestamp}. */
-    public Cursor openCursorAfter(long afterTimestamp) {
+ Cursor openCursorAfter(long afterTimestamp) {
         List<Cursor> cursors = new ArrayList<>(layers.size());
         for (Layer layer : layers) {
             if (layer.getMinTimestamp() <= timestamp && layer.getMaxTimestamp() > afterTimestamp) {
@@ -43,6 +49,31 @@ public final class Snapshot {
             return cursors.getFirst();
         }
         return new FoldingCursor(new MergeCursor(cursors), kind instanceof ValueKind.Additive ? kind::addDeltas : null);
+    }
+
+    /**
+     * Returns a key below {@code upperKey} such that each layer has few entries between the two; it is empty if few entries
+     * precede {@code upperKey} at all. Cursors only ascend, so a descending scan reads such windows one after another.
+     */
+    public byte[] findWindowStart(byte[] upperKey) {
+        byte[] start = Cursor.NO_BYTES;
+        for (Layer layer : layers) {
+            if (layer instanceof Memtable memtable) {
+                start = selectLaterKey(start, memtable.findEarlierKey(upperKey));
+            }
+            for (Run run : layer.getRuns()) {
+                start = selectLaterKey(start, new RunCursor(run).findEarlierKey(upperKey));
+            }
+        }
+        return start;
+    }
+
+    /** Estimates the number of keys in a range from the block indexes. It ignores the memtables, whose size is bounded. */
+    public long estimateKeyCount(byte[] lowerKey, byte[] upperKey) {
+        return layers.stream()
+                .flatMap(layer -> layer.getRuns().stream())
+                .mapToLong(run -> new RunCursor(run).estimateKeyCount(lowerKey, upperKey))
+                .sum();
     }
 
     /** Returns the value of {@code key} in the layers from {@code firstLayerIndex} on. */
@@ -59,6 +90,10 @@ public final class Snapshot {
             }
         }
         return sum;
+    }
+
+    private static byte[] selectLaterKey(byte[] key, byte @Nullable [] candidate) {
+        return candidate != null && Arrays.compareUnsigned(candidate, key) > 0 ? candidate : key;
     }
 
     private @Nullable Cursor findVersion(int layerIndex, byte[] key, long keyHash) {

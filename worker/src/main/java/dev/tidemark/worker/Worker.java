@@ -1,0 +1,215 @@
+package dev.tidemark.worker;
+
+import java.util.function.ToLongFunction;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.FailStop;
+import dev.tidemark.core.codec.Codec;
+import dev.tidemark.log.LogFeed;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import dev.tidemark.worker.partition.BackgroundPools;
+import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.read.FrontierWaiters;
+import dev.tidemark.worker.read.ReadService;
+import dev.tidemark.worker.read.ReplicaLookup;
+import dev.tidemark.worker.replication.CheckpointServer;
+import dev.tidemark.worker.replication.EntryApplier;
+import dev.tidemark.worker.replication.ReplicaContext;
+import dev.tidemark.worker.replication.ReplicaSupervisor;
+import dev.tidemark.worker.replication.SharedFollower;
+import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.RecordFile;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+/** Hosts the partition replicas that the topology assigns to one node. Any thread may call any method. */
+public final class Worker implements ReplicaLookup, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+    private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
+
+    private final int nodeId;
+    private final RecordFile<Topology> topologyFile;
+    private final FrontierWaiters waiters = new FrontierWaiters();
+    private final ReplicaContext context;
+    private final ReadService reads;
+    private final CheckpointServer checkpointServer;
+    private final Map<Integer, ReplicaSupervisor> supervisors = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService maintenance = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("worker-maintenance").daemon().factory());
+    private final AtomicReference<Topology> newestTopology;
+    /** The topology that is stored and in effect. Only the maintenance thread changes it. */
+    private volatile Topology topology = Topology.UNINITIALIZED;
+
+    private Worker(WorkerOptions options, Transport transport, LogFeed feed, MeterRegistry meters) throws IOException {
+        Path directory = Files.createDirectories(options.directory().toAbsolutePath());
+        nodeId = options.nodeId();
+        topologyFile = new RecordFile<>(directory.resolve("topology"), Codec.of(Topology.class));
+        newestTopology = new AtomicReference<>(readStoredTopology(topologyFile));
+        EntryApplier applier = new EntryApplier(this::updateTopology);
+        context = new ReplicaContext(
+                directory,
+                transport,
+                feed,
+                applier,
+                new SharedFollower(feed, applier, waiters),
+                new BackgroundPools(options.threadCount(), options.memoryBytes()),
+                this::listPeers);
+        reads = new ReadService(this, waiters, options.threadCount(), meters);
+        checkpointServer = new CheckpointServer(directory.resolve("leases"), this, transport);
+    }
+
+    /** Registers the worker's calls and returns at once. The replicas recover in the background. */
+    public static Worker open(WorkerOptions options, Transport transport, LogFeed feed, MeterRegistry meters) {
+        Worker worker;
+        try {
+            worker = new Worker(options, transport, feed, meters);
+        } catch (IOException e) {
+            throw new UncheckedIOException("opening the worker directory " + options.directory() + " failed", e);
+        }
+        transport.register(WorkerProtocol.READ, worker.reads::read);
+        transport.register(WorkerProtocol.VALIDATE_STAGE, worker.reads::validateStage);
+        worker.registerGauges(meters);
+        worker.maintenance.scheduleWithFixedDelay(
+                worker::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        return worker;
+    }
+
+    /** Adopts {@code candidate} shortly, unless a newer topology is known. It does not block. */
+    public void updateTopology(Topology candidate) {
+        newestTopology.updateAndGet(known -> candidate.version() > known.version() ? candidate : known);
+    }
+
+    public List<PartitionStatus> getPartitionStatuses() {
+        return supervisors.values().stream()
+                .map(ReplicaSupervisor::getStatus)
+                .sorted(Comparator.comparingInt(PartitionStatus::partition))
+                .toList();
+    }
+
+    @Override
+    public @Nullable PartitionReplica findServingReplica(int partition) {
+        ReplicaSupervisor supervisor = supervisors.get(partition);
+        return supervisor == null ? null : supervisor.findServingReplica();
+    }
+
+    @Override
+    public int getPartitionCount() {
+        return topology.getPartitionCount();
+    }
+
+    /** Writes a checkpoint of each replica, so that the next start replays little, and stops all threads. */
+    @Override
+    public void close() {
+        maintenance.close();
+        supervisors.values().forEach(supervisor -> supervisor.requestStop(ReplicaSupervisor.StopMode.KEEP_DATA));
+        supervisors.values().forEach(ReplicaSupervisor::awaitStop);
+        context.follower().close();
+        reads.close();
+        checkpointServer.close();
+        context.pools().close();
+    }
+
+    private void runMaintenance() {
+        try {
+            adoptNewestTopology();
+            reconcileSupervisors();
+            waiters.expireWaiters();
+            checkpointServer.expireLeases();
+            for (PartitionReplica replica : listOpenReplicas()) {
+                replica.runMaintenance();
+            }
+        } catch (Throwable e) {
+            FailStop.halt("maintenance of " + context.directory() + " failed", e);
+        }
+    }
+
+    /** Stores the topology before acting on it, so that an older one in the replayed log never deletes a replica. */
+    private void adoptNewestTopology() throws IOException {
+        Topology newest = newestTopology.get();
+        if (newest.version() == topology.version()) {
+            return;
+        }
+        topologyFile.write(newest);
+        topology = newest;
+        context.pools().setReplicaCount((int) newest.replicas().stream().filter(ids -> ids.contains(nodeId)).count());
+        for (int partition = 0; partition < newest.getPartitionCount(); partition++) {
+            if (!isAssigned(partition) && !supervisors.containsKey(partition)) {
+                ReplicaSupervisor.deleteData(context.directory(), partition);
+            }
+        }
+    }
+
+    private void reconcileSupervisors() {
+        supervisors.values().removeIf(ReplicaSupervisor::isStopped);
+        for (int partition = 0; partition < topology.getPartitionCount(); partition++) {
+            ReplicaSupervisor supervisor = supervisors.get(partition);
+            if (supervisor == null && isAssigned(partition)) {
+                supervisors.put(partition, new ReplicaSupervisor(partition, context));
+            } else if (supervisor != null && !isAssigned(partition)) {
+                supervisor.requestStop(ReplicaSupervisor.StopMode.DELETE_DATA);
+            }
+        }
+    }
+
+    private boolean isAssigned(int partition) {
+        return topology.replicas().get(partition).contains(nodeId);
+    }
+
+    private List<NodeAddress> listPeers(int partition) {
+        Topology current = topology;
+        return current.nodes().values().stream()
+                .filter(node -> node.id() != nodeId && current.replicas().get(partition).contains(node.id()))
+                .map(Topology.Node::address)
+                .toList();
+    }
+
+    private List<PartitionReplica> listOpenReplicas() {
+        return supervisors.values().stream()
+                .flatMap(supervisor -> Stream.ofNullable(supervisor.findOpenReplica()))
+                .toList();
+    }
+
+    private void registerGauges(MeterRegistry meters) {
+        registerSumGauge(meters, "tidemark.worker.memtable.bytes", PartitionReplica::getMemtableBytes);
+        registerSumGauge(meters, "tidemark.worker.disk.bytes", replica -> replica.getDirectory().getByteCount());
+        registerSumGauge(meters, "tidemark.worker.layers", replica -> replica.getKeyspaces().stream()
+                .mapToLong(keyspace -> keyspace.getLayers().size())
+                .sum());
+        registerSumGauge(meters, "tidemark.worker.builds", replica -> replica.getKeyspaces().stream()
+                .filter(Keyspace::isBuilding)
+                .count());
+    }
+
+    private void registerSumGauge(MeterRegistry meters, String name, ToLongFunction<PartitionReplica> measure) {
+        Gauge.builder(name, () -> listOpenReplicas().stream().mapToLong(measure).sum()).register(meters);
+    }
+
+    private static Topology readStoredTopology(RecordFile<Topology> file) throws IOException {
+        try {
+            return Objects.requireNonNullElse(file.read(), Topology.UNINITIALIZED);
+        } catch (CorruptDataException e) {
+            LOGGER.warn("waiting for the topology from the log leader: {}", e.getMessage());
+            return Topology.UNINITIALIZED;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package dev.tidemark.worker.partition;
+
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+/**
+ * The threads and the memory limits that the replicas of one worker share. Each kind of task has its own pool, so that a
+ * long merge never delays a staged commit or a checkpoint. The queues are bounded by their producers: one task per
+ * keyspace, staged table or replica, and staged chunks by {@link #reserveChunkMemory}.
+ */
+public final class BackgroundPools implements AutoCloseable {
+    private static final long MAX_MEMTABLE_BYTES = 64 << 20;
+    private static final long MIN_MEMTABLE_BYTES = 1 << 20;
+
+    final ExecutorService staging;
+    final ExecutorService checkpoints;
+    final ExecutorService compactions;
+    final ExecutorService builds;
+    private final long memoryBytes;
+    private final int chunkMemoryBytes;
+    private final Semaphore chunkMemory;
+    private volatile long memtableLimitBytes = MIN_MEMTABLE_BYTES;
+
+    public BackgroundPools(int threadCount, long memoryBytes) {
+        this.staging = createPool("worker-stage-", Math.max(2, threadCount));
+        this.checkpoints = createPool("worker-checkpoint-", 2);
+        this.compactions = createPool("worker-compaction-", Math.max(2, threadCount / 2));
+        this.builds = createPool("worker-build-", Math.max(1, threadCount / 2));
+        this.memoryBytes = memoryBytes;
+        this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
+        this.chunkMemory = new Semaphore(chunkMemoryBytes);
+    }
+
+    /** Divides the memory among the replicas. Each may fill one set of memtables while it writes another. */
+    public void setReplicaCount(int replicaCount) {
+        long share = (memoryBytes - chunkMemoryBytes) / (2L * Math.max(1, replicaCount));
+        memtableLimitBytes = Math.clamp(share, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
+    }
+
+    /** Waits for the running tasks, so the replicas must be closed first. */
+    @Override
+    public void close() {
+        List.of(staging, checkpoints, compactions, builds).forEach(ExecutorService::close);
+    }
+
+    long getMemtableLimitBytes() {
+        return memtableLimitBytes;
+    }
+
+    /** Blocks while too many chunks wait to be sorted, and returns the action that releases the reservation. */
+    Runnable reserveChunkMemory(long byteCount) {
+        int permits = (int) Math.min(byteCount, chunkMemoryBytes);
+        chunkMemory.acquireUninterruptibly(permits);
+        return () -> chunkMemory.release(permits);
+    }
+
+    private static ExecutorService createPool(String namePrefix, int threadCount) {
+        return Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    }
+}

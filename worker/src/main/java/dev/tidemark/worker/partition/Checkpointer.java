@@ -1,0 +1,166 @@
+package dev.tidemark.worker.partition;
+
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.worker.store.Horizon;
+import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.Layer;
+import dev.tidemark.worker.store.Memtable;
+import dev.tidemark.worker.store.Run;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+/**
+ * Decides when a replica writes a checkpoint, captures its state on the apply thread and writes it in the background.
+ * There is no write-ahead log: after a restart the replica replays the commit log from its last checkpoint.
+ */
+final class Checkpointer {
+    /** The mean interval. Each is drawn at random around it, so that replicas do not write at the same moment. */
+    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** The interval while a checkpoint would free much space or allow staged commits to be merged. */
+    private static final long SHORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long MAX_GARBAGE_BYTES = 32 << 20;
+    private static final int MAX_UNMERGED_STAGES = 8;
+    /** Measuring the memtables visits every keyspace, so it is repeated only after this many bytes of log. */
+    private static final long MEASUREMENT_INTERVAL_BYTES = 64 << 10;
+
+    private final ReplicaTasks tasks;
+    private final TableSet tables;
+    private final OpenStages stages;
+    private volatile Manifest durableManifest;
+    private CompletableFuture<Manifest> lastCheckpoint;
+    private long lastStartNanos = System.nanoTime();
+    private long intervalNanos;
+    private long unmeasuredBytes;
+    private int committedStageCount;
+
+    private record SealedKeyspace(Keyspace keyspace, long completeSince, List<Layer> layers) {}
+
+    Checkpointer(ReplicaTasks tasks, TableSet tables, OpenStages stages, Manifest manifest) {
+        this.tasks = tasks;
+        this.tables = tables;
+        this.stages = stages;
+        this.durableManifest = manifest;
+        this.lastCheckpoint = CompletableFuture.completedFuture(manifest);
+    }
+
+    /** Returns the last complete checkpoint. Any thread may call it. */
+    Manifest getDurableManifest() {
+        return durableManifest;
+    }
+
+    long getMemtableBytes() {
+        return tables.getKeyspaces().values().stream()
+                .mapToLong(Keyspace::getMemtableBytes)
+                .sum();
+    }
+
+    void recordAppliedBytes(int byteCount) {
+        unmeasuredBytes += byteCount;
+    }
+
+    void recordCommittedStage() {
+        committedStageCount++;
+    }
+
+    /** Starts a checkpoint if one is due. It blocks only if the memtables fill faster than the disk accepts them. */
+    void startIfDue(long timestamp, Horizon horizon) {
+        boolean isOverLimit = isOverMemoryLimit();
+        if (!lastCheckpoint.isDone()) {
+            return;
+        }
+        long garbageBytes = tasks.directory().getGarbageBytes();
+        boolean isUrgent = committedStageCount > 0 || garbageBytes > MAX_GARBAGE_BYTES;
+        boolean hasChanged = timestamp > durableManifest.timestamp() || garbageBytes > 0;
+        boolean isTimerDue = System.nanoTime() - lastStartNanos >= (isUrgent ? SHORT_INTERVAL_NANOS : intervalNanos);
+        if (hasChanged && (isTimerDue || isOverLimit || committedStageCount >= MAX_UNMERGED_STAGES)) {
+            start(timestamp, horizon);
+        }
+    }
+
+    /** Writes a checkpoint at {@code timestamp} and waits until it is durable, or the replica has failed. */
+    void writeNow(long timestamp, Horizon horizon) {
+        awaitLastCheckpoint();
+        start(timestamp, horizon);
+        awaitLastCheckpoint();
+    }
+
+    private boolean isOverMemoryLimit() {
+        if (unmeasuredBytes < MEASUREMENT_INTERVAL_BYTES) {
+            return false;
+        }
+        unmeasuredBytes = 0;
+        long limitBytes = tasks.pools().getMemtableLimitBytes();
+        if (!lastCheckpoint.isDone() && getMemtableBytes() > 2 * limitBytes) {
+            awaitLastCheckpoint();
+        }
+        return getMemtableBytes() > limitBytes;
+    }
+
+    private void awaitLastCheckpoint() {
+        lastCheckpoint.handle((_, _) -> true).join();
+    }
+
+    private void start(long timestamp, Horizon horizon) {
+        lastStartNanos = System.nanoTime();
+        intervalNanos = INTERVAL_NANOS / 2 + ThreadLocalRandom.current().nextLong(INTERVAL_NANOS);
+        committedStageCount = 0;
+        // Draining comes first: a run that is released afterwards may still be listed by this checkpoint.
+        List<Run> garbage = tasks.directory().drainGarbage();
+        Catalog catalog = tables.getCatalog();
+        Map<Integer, SealedKeyspace> keyspaces = new HashMap<>();
+        tables.getKeyspaces().forEach((id, keyspace) ->
+                keyspaces.put(id, new SealedKeyspace(keyspace, keyspace.getCompleteSince(), keyspace.sealMemtable())));
+        List<CompletableFuture<Manifest.StageEntry>> stageEntries = stages.captureAll();
+        lastCheckpoint = tasks.submit(tasks.pools().checkpoints, () -> {
+            Map<Integer, Manifest.KeyspaceEntry> keyspaceEntries = flushKeyspaces(keyspaces, horizon);
+            Manifest manifest = new Manifest(
+                    durableManifest.partition(), timestamp, catalog, horizon, keyspaceEntries, awaitStages(stageEntries));
+            publishManifest(manifest);
+            tasks.directory().scheduleDeletion(garbage);
+            return manifest;
+        });
+    }
+
+    private static List<Manifest.StageEntry> awaitStages(List<CompletableFuture<Manifest.StageEntry>> entries) {
+        try {
+            return entries.stream().map(CompletableFuture::join).toList();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof CancellationException cancellation ? cancellation : e;
+        }
+    }
+
+    private static Map<Integer, Manifest.KeyspaceEntry> flushKeyspaces(
+            Map<Integer, SealedKeyspace> keyspaces, Horizon horizon) {
+        Map<Integer, Manifest.KeyspaceEntry> entries = new HashMap<>();
+        keyspaces.forEach((id, sealed) -> {
+            List<Manifest.LayerEntry> layers = new ArrayList<>();
+            for (Layer layer : sealed.layers()) {
+                Layer stored = layer instanceof Memtable memtable ? sealed.keyspace().flushMemtable(memtable, horizon) : layer;
+                if (stored.getEntryCount() > 0) {
+                    layers.add(Manifest.LayerEntry.describeLayer(stored));
+                }
+            }
+            if (sealed.completeSince() != Long.MAX_VALUE) {
+                entries.put(id, new Manifest.KeyspaceEntry(sealed.completeSince(), layers));
+            }
+        });
+        return entries;
+    }
+
+    private void publishManifest(Manifest manifest) throws IOException {
+        for (long runId : manifest.collectRunIds()) {
+            Objects.requireNonNull(tasks.directory().findRun(runId)).sync();
+        }
+        Manifest.getFile(tasks.directory().getPath()).write(manifest);
+        durableManifest = manifest;
+    }
+}

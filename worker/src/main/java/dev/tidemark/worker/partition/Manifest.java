@@ -1,0 +1,85 @@
+package dev.tidemark.worker.partition;
+
+import dev.tidemark.core.codec.Codec;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.worker.store.DeltaLayer;
+import dev.tidemark.worker.store.Horizon;
+import dev.tidemark.worker.store.Layer;
+import dev.tidemark.worker.store.RecordFile;
+import dev.tidemark.worker.store.Run;
+import dev.tidemark.worker.store.RunDirectory;
+import dev.tidemark.worker.store.RunLayer;
+import dev.tidemark.worker.store.ValueKind;
+import dev.tidemark.worker.table.DeltaBatch;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+/**
+ * A checkpoint: the state of a replica at {@code timestamp}, as lists of run files. Components may only be appended.
+ *
+ * @param keyspaces by id. Keyspaces that were still building are absent, and are built again.
+ */
+public record Manifest(
+        int partition,
+        long timestamp,
+        Catalog catalog,
+        Horizon horizon,
+        Map<Integer, KeyspaceEntry> keyspaces,
+        List<StageEntry> stages) {
+    private static final String FILE_NAME = "manifest";
+
+    /** The layers of a keyspace, newest first. */
+    public record KeyspaceEntry(long completeSince, List<LayerEntry> layers) {}
+
+    /** A {@link DeltaLayer} or a {@link RunLayer}. */
+    public record LayerEntry(boolean isDelta, long minTimestamp, long maxTimestamp, List<Long> runIds) {
+        static LayerEntry describeLayer(Layer layer) {
+            List<Long> runIds = layer.getRuns().stream().map(Run::getId).toList();
+            return new LayerEntry(layer instanceof DeltaLayer, layer.getMinTimestamp(), layer.getMaxTimestamp(), runIds);
+        }
+
+        Layer openLayer(RunDirectory directory, ValueKind kind) {
+            List<Run> runs = runIds.stream().map(directory::openRun).toList();
+            return isDelta
+                    ? new DeltaLayer(runs, kind, maxTimestamp)
+                    : new RunLayer(runs.getFirst(), minTimestamp, maxTimestamp);
+        }
+    }
+
+    /** The chunks that an open stage has for one table. */
+    public record StageEntry(long stageId, int tableId, List<BatchEntry> batches) {}
+
+    /** A {@link DeltaBatch}. */
+    public record BatchEntry(long timestamp, int level, Map<Integer, Long> runIds) {
+        static BatchEntry describeBatch(DeltaBatch batch) {
+            Map<Integer, Long> runIds = new HashMap<>();
+            batch.runs().forEach((targetId, run) -> runIds.put(targetId, run.getId()));
+            return new BatchEntry(batch.timestamp(), batch.level(), runIds);
+        }
+
+        DeltaBatch openBatch(RunDirectory directory) {
+            Map<Integer, Run> runs = new HashMap<>();
+            runIds.forEach((targetId, runId) -> runs.put(targetId, directory.openRun(runId)));
+            return new DeltaBatch(timestamp, level, runs);
+        }
+    }
+
+    /** Returns the manifest file of the replica in {@code directory}. */
+    public static RecordFile<Manifest> getFile(Path directory) {
+        return new RecordFile<>(directory.resolve(FILE_NAME), Codec.of(Manifest.class));
+    }
+
+    static Manifest createEmpty(int partition) {
+        return new Manifest(partition, 0, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of());
+    }
+
+    public Set<Long> collectRunIds() {
+        Set<Long> runIds = new TreeSet<>();
+        keyspaces.values().forEach(keyspace -> keyspace.layers().forEach(layer -> runIds.addAll(layer.runIds())));
+        stages.forEach(stage -> stage.batches().forEach(batch -> runIds.addAll(batch.runIds().values())));
+        return runIds;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tidemark.worker.partition;
+
+import dev.tidemark.commit.format.PartitionRecord;
+import dev.tidemark.worker.table.DeltaBatch;
+import dev.tidemark.worker.table.StoredTable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+/** The stages that have chunks in this partition and are neither committed nor dropped. The apply thread changes them. */
+final class OpenStages {
+    private final ReplicaTasks tasks;
+    private final TableSet tables;
+    /** By stage id and then by table id. */
+    private final Map<Long, Map<Integer, StagedTable>> stages = new ConcurrentHashMap<>();
+
+    OpenStages(ReplicaTasks tasks, TableSet tables, List<Manifest.StageEntry> entries) {
+        this.tasks = tasks;
+        this.tables = tables;
+        for (Manifest.StageEntry entry : entries) {
+            List<DeltaBatch> batches = entry.batches().stream()
+                    .map(batch -> batch.openBatch(tasks.directory()))
+                    .toList();
+            StoredTable table = tables.findWrittenTable(entry.tableId());
+            if (table == null) {
+                batches.forEach(batch -> batch.release(tasks.directory()));
+            } else {
+                getOrCreateStage(entry.stageId()).put(entry.tableId(), new StagedTable(tasks, table, batches));
+            }
+        }
+    }
+
+    void appendChunk(PartitionRecord.Chunk chunk, long timestamp) {
+        StoredTable table = tables.findWrittenTable(chunk.tableId());
+        if (table != null) {
+            getOrCreateStage(chunk.stageId())
+                    .computeIfAbsent(chunk.tableId(), _ -> new StagedTable(tasks, table, List.of()))
+                    .appendChunk(table, chunk.updates(), timestamp);
+        }
+    }
+
+    /** Starts to sort the remaining chunks of the stage, and returns its batches by table id. Any thread may call it. */
+    Map<Integer, CompletableFuture<List<DeltaBatch>>> captureStage(long stageId) {
+        Map<Integer, CompletableFuture<List<DeltaBatch>>> batches = new HashMap<>();
+        stages.getOrDefault(stageId, Map.of())
+                .forEach((tableId, staged) -> batches.put(tableId, staged.captureBatches()));
+        return batches;
+    }
+
+    /** Returns the manifest entries of all stages as they are now. They complete when their chunks are sorted. */
+    List<CompletableFuture<Manifest.StageEntry>> captureAll() {
+        List<CompletableFuture<Manifest.StageEntry>> entries = new ArrayList<>();
+        for (long stageId : stages.keySet()) {
+            captureStage(stageId).forEach((tableId, batches) -> entries.add(batches.thenApply(sorted ->
+                    new Manifest.StageEntry(
+                            stageId, tableId, sorted.stream().map(Manifest.BatchEntry::describeBatch).toList()))));
+        }
+        return entries;
+    }
+
+    /** Makes the stage visible at {@code timestamp}, and returns whether it has chunks in this partition. */
+    boolean commitStage(long stageId, long timestamp) {
+        Map<Integer, StagedTable> stage = stages.remove(stageId);
+        if (stage == null) {
+            return false;
+        }
+        stage.forEach((tableId, staged) -> {
+            List<DeltaBatch> batches = staged.takeBatches();
+            StoredTable table = tables.findWrittenTable(tableId);
+            if (table != null) {
+                tables.commitBatches(table, batches, timestamp);
+            }
+            batches.forEach(batch -> batch.release(tasks.directory()));
+        });
+        return true;
+    }
+
+    void dropStage(long stageId) {
+        Map<Integer, StagedTable> stage = stages.remove(stageId);
+        if (stage != null) {
+            stage.values().forEach(StagedTable::drop);
+        }
+    }
+
+    private Map<Integer, StagedTable> getOrCreateStage(long stageId) {
+        return stages.computeIfAbsent(stageId, _ -> new ConcurrentHashMap<>());
+    }
+}

@@ -1,0 +1,204 @@
+package dev.tidemark.worker.partition;
+
+import com.google.common.base.Verify;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.format.PartitionRecord;
+import dev.tidemark.log.LogEntry;
+import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.Horizon;
+import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.RecordFile;
+import dev.tidemark.worker.store.RunDirectory;
+import dev.tidemark.worker.table.DeltaBatch;
+import dev.tidemark.worker.table.StoredTable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+/** One copy of one partition. Methods may be called by any thread unless they name the apply thread. */
+public final class PartitionReplica implements AutoCloseable {
+    private final int partition;
+    private final ReplicaTasks tasks;
+    private final TableSet tables;
+    private final OpenStages stages;
+    private final Checkpointer checkpointer;
+    private volatile long appliedTimestamp;
+    private volatile Horizon horizon;
+
+    private PartitionReplica(ReplicaTasks tasks, Manifest manifest) {
+        this.partition = manifest.partition();
+        this.tasks = tasks;
+        this.tables = new TableSet(tasks, manifest);
+        this.stages = new OpenStages(tasks, tables, manifest.stages());
+        this.checkpointer = new Checkpointer(tasks, tables, stages, manifest);
+        this.appliedTimestamp = manifest.timestamp();
+        this.horizon = manifest.horizon();
+    }
+
+    /**
+     * Opens the checkpoint in {@code path}, or an empty replica if there is none.
+     *
+     * @throws CorruptDataException if the checkpoint is damaged or belongs to another partition
+     */
+    public static PartitionReplica open(int partition, Path path, BackgroundPools pools) throws IOException {
+        Files.createDirectories(path);
+        RecordFile.syncPath(Objects.requireNonNull(path.getParent()));
+        Manifest manifest = Objects.requireNonNullElse(Manifest.getFile(path).read(), Manifest.createEmpty(partition));
+        if (manifest.partition() != partition) {
+            throw new CorruptDataException(path, "it holds partition " + manifest.partition());
+        }
+        RunDirectory directory = new RunDirectory(path, manifest.collectRunIds());
+        try {
+            return new PartitionReplica(new ReplicaTasks(directory, pools, new CompletableFuture<>()), manifest);
+        } catch (CorruptDataException e) {
+            directory.close();
+            throw e;
+        }
+    }
+
+    public int getPartition() {
+        return partition;
+    }
+
+    public long getAppliedTimestamp() {
+        return appliedTimestamp;
+    }
+
+    /** Returns the oldest readable timestamp. Compaction never runs ahead of it, so a reader checks it after reading. */
+    public long getSince() {
+        return horizon.since();
+    }
+
+    /** Returns the last complete checkpoint. Its runs exist while the caller holds a pin that it acquired earlier. */
+    public Manifest getDurableManifest() {
+        return checkpointer.getDurableManifest();
+    }
+
+    public RunDirectory getDirectory() {
+        return tasks.directory();
+    }
+
+    public long getMemtableBytes() {
+        return checkpointer.getMemtableBytes();
+    }
+
+    public Collection<Keyspace> getKeyspaces() {
+        return tables.getKeyspaces().values();
+    }
+
+    /** Returns a future that completes with a description when stored data turns out to be corrupt. */
+    public CompletableFuture<String> getFailure() {
+        return tasks.failure();
+    }
+
+    /** Returns the table, or null if it has yet to be created. Throws {@link SqlException} if it has been dropped. */
+    public @Nullable StoredTable resolveTable(int tableId) {
+        return tables.resolveTable(tableId);
+    }
+
+    /** Returns, by table id, batches whose sum is the chunks of the stage so far. The caller must hold a pin. */
+    public Map<Integer, CompletableFuture<List<DeltaBatch>>> captureStage(long stageId) {
+        return stages.captureStage(stageId);
+    }
+
+    /**
+     * Applies this partition's section of {@code entry}, which must be the next one. It starts the work that {@link
+     * #finishEntry} would wait for, so that the replicas of a worker do that work in parallel. Apply thread only.
+     */
+    public void startEntry(LogEntry entry, List<ControlRecord> controlRecords) {
+        Verify.verify(
+                entry.previousTimestamp() == appliedTimestamp,
+                "partition %s has applied timestamp %s, but the next entry follows %s",
+                partition,
+                appliedTimestamp,
+                entry.previousTimestamp());
+        for (LogEntry.Section section : entry.sections()) {
+            if (section.partition() == partition) {
+                LogFormat.decodeSection(section.data()).forEach(record -> applyRecord(record, entry.lastTimestamp()));
+                checkpointer.recordAppliedBytes(section.data().getLength());
+            }
+        }
+        for (ControlRecord record : controlRecords) {
+            if (record instanceof ControlRecord.StageCommitted committed) {
+                stages.captureStage(committed.stageId());
+            }
+        }
+    }
+
+    /** Applies the control records of the started entry, and makes the entry visible. Apply thread only. */
+    public void finishEntry(LogEntry entry, List<ControlRecord> controlRecords) {
+        for (ControlRecord record : controlRecords) {
+            applyControlRecord(record, entry.lastTimestamp());
+        }
+        appliedTimestamp = entry.lastTimestamp();
+    }
+
+    /** Starts a checkpoint if one is due, and applies back pressure. Apply thread only, between entries. */
+    public void checkpointIfDue() {
+        checkpointer.startIfDue(appliedTimestamp, horizon);
+    }
+
+    /** Writes a checkpoint and waits until it is durable. Apply thread only, between entries. */
+    public void writeCheckpoint() {
+        checkpointer.writeNow(appliedTimestamp, horizon);
+    }
+
+    /** Starts the compactions that are due, and deletes the files that nothing needs any longer. */
+    public void runMaintenance() throws IOException {
+        try (RunDirectory.Pin pin = getDirectory().tryPin()) {
+            if (pin == null) {
+                return;
+            }
+            for (Keyspace keyspace : getKeyspaces()) {
+                Runnable compaction = keyspace.planCompaction(horizon);
+                if (compaction != null) {
+                    tasks.execute(tasks.pools().compactions, compaction);
+                }
+            }
+        }
+        getDirectory().deleteUnpinnedRuns();
+    }
+
+    /** Cancels the background tasks and waits for them and for readers. It writes no checkpoint. */
+    @Override
+    public void close() {
+        getDirectory().close();
+    }
+
+    private void applyRecord(PartitionRecord record, long entryTimestamp) {
+        switch (record) {
+            case PartitionRecord.Changes changes -> {
+                StoredTable table = tables.findWrittenTable(changes.tableId());
+                if (table != null) {
+                    table.applyChanges(changes.changes(), changes.timestamp());
+                }
+            }
+            case PartitionRecord.Chunk chunk -> stages.appendChunk(chunk, entryTimestamp);
+        }
+    }
+
+    private void applyControlRecord(ControlRecord record, long timestamp) {
+        switch (record) {
+            case ControlRecord.CatalogChanged changed -> tables.applyCatalog(changed.catalog(), timestamp);
+            case ControlRecord.RetentionAdvanced retention ->
+                horizon = new Horizon(
+                        Math.max(horizon.since(), retention.since()),
+                        Math.max(horizon.expiryTimestamp(), retention.outcomesSince()));
+            case ControlRecord.StageCommitted committed -> {
+                if (stages.commitStage(committed.stageId(), timestamp)) {
+                    checkpointer.recordCommittedStage();
+                }
+            }
+            case ControlRecord.StageDropped dropped -> stages.dropStage(dropped.stageId());
+            default -> {
+                // The other records concern the sequencer, or the worker as a whole.
+            }
+        }
+    }
+}

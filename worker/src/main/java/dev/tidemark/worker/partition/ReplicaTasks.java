@@ -1,0 +1,43 @@
+package dev.tidemark.worker.partition;
+
+import dev.tidemark.core.FailStop;
+import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.RunDirectory;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+/**
+ * Runs the background tasks of one replica, each under a pin of its directory. Corrupt data fails the replica; any other
+ * failure, such as a full disk, stops the node.
+ */
+record ReplicaTasks(RunDirectory directory, BackgroundPools pools, CompletableFuture<String> failure) {
+    /** Runs {@code task} on {@code pool}. The result fails if the replica is closed or has failed. */
+    <T> CompletableFuture<T> submit(Executor pool, Callable<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        RunDirectory.Pin pin = directory.tryPin();
+        if (pin == null) {
+            result.cancel(false);
+            return result;
+        }
+        pool.execute(() -> {
+            try (pin) {
+                directory.checkOpen();
+                result.complete(task.call());
+            } catch (CancellationException _) {
+                result.cancel(false);
+            } catch (CorruptDataException e) {
+                failure.complete(e.getMessage());
+                result.cancel(false);
+            } catch (Throwable e) {
+                FailStop.halt("a storage task failed in " + directory.getPath(), e);
+            }
+        });
+        return result;
+    }
+
+    void execute(Executor pool, Runnable task) {
+        submit(pool, Executors.callable(task));
+    }
+}

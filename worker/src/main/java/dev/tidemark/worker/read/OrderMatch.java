@@ -1,0 +1,59 @@
+package dev.tidemark.worker.read;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.plan.SortKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/**
+ * How the key order of a keyspace provides the first keys of a requested order.
+ *
+ * @param fixedColumns the key columns that precede those of {@code orderPrefix}; the match holds where they are constant
+ */
+record OrderMatch(List<Integer> fixedColumns, List<SortKey> orderPrefix, long limit) {
+    /** Returns the longest match that skips at most {@code maxFixedCount} of {@code keyColumns}, or null. */
+    static @Nullable OrderMatch find(
+            TableDefinition table, List<Integer> keyColumns, int maxFixedCount, ReadSpec.TopRows top) {
+        List<SortKey> order = RowOrder.appendColumns(top.order(), table.primaryKey());
+        OrderMatch best = null;
+        for (int fixedCount = 0; fixedCount <= maxFixedCount; fixedCount++) {
+            int length = 0;
+            while (length < order.size()
+                    && fixedCount + length < keyColumns.size()
+                    && isProvided(table, order.get(length), keyColumns.get(fixedCount + length), order.getFirst())) {
+                length++;
+            }
+            if (length > getLength(best)) {
+                best = new OrderMatch(keyColumns.subList(0, fixedCount), order.subList(0, length), top.limit());
+            }
+        }
+        return best;
+    }
+
+    static int getLength(@Nullable OrderMatch match) {
+        return match == null ? 0 : match.orderPrefix.size();
+    }
+
+    boolean isDescending() {
+        return orderPrefix.getFirst().descending();
+    }
+
+    /** Returns whether {@code row} and all rows that follow it in {@code range} sort after {@code boundaryRow}. */
+    boolean isPastBoundary(Row row, Row boundaryRow, KeyRange range) {
+        Bytes fixedKey = KeyCodec.encodeColumns(boundaryRow, fixedColumns);
+        return range.lower().startsWith(fixedKey)
+                && range.upper().startsWith(fixedKey)
+                && new RowOrder(orderPrefix).compare(row, boundaryRow) > 0;
+    }
+
+    /** Keys place NULL after all values, so it comes first exactly in a descending scan. */
+    private static boolean isProvided(TableDefinition table, SortKey key, int keyColumn, SortKey firstKey) {
+        return key.column() == keyColumn
+                && key.descending() == firstKey.descending()
+                && (key.nullsFirst() == key.descending() || table.columns().get(keyColumn).notNull());
+    }
+}

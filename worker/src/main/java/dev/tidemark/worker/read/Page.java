@@ -1,0 +1,153 @@
+package dev.tidemark.worker.read;
+
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.dataflow.source.RowSelector;
+import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.worker.table.StoredTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+/** Selects, reduces and collects the rows of one response, and bounds its size and work. Not thread-safe. */
+final class Page {
+    private static final int MAX_BYTES = 256 << 10;
+    private static final int MAX_GROUP_COUNT = 8192;
+    private static final int VISITS_PER_CLOCK_READ = 32;
+    /** Top rows are pruned whenever this many more than twice the limit have been collected. */
+    private static final int PRUNE_SLACK_ROWS = 64;
+
+    private final WorkerProtocol.ReadRequest request;
+    private final RowSelector selector;
+    private final List<Update> updates = new ArrayList<>();
+    private final List<Long> timestamps = new ArrayList<>();
+    private @Nullable RowSelector storedSelector;
+    private @Nullable Accumulator accumulator;
+    private long accumulatorTimestamp;
+    /** The last of the top rows when they were last pruned; no row after it can be part of the result. */
+    private @Nullable Predicate<Row> isTopCandidate;
+
+    private long byteCount;
+    private long scannedRowCount;
+    private long visitCount;
+    private long deadlineNanos;
+    private boolean timeExceeded;
+
+    Page(WorkerProtocol.ReadRequest request) {
+        this.request = request;
+        this.selector = RowSelector.compile(request.spec());
+    }
+
+    WorkerProtocol.ReadRequest getRequest() {
+        return request;
+    }
+
+    /** Allows {@code durationNanos} of further work. */
+    void startTimeSlice(long durationNanos) {
+        deadlineNanos = System.nanoTime() + durationNanos;
+        timeExceeded = false;
+    }
+
+    /** Accounts for one entry that the caller is about to examine. Returns false if it must leave it to the next page. */
+    boolean tryVisit() {
+        if (isExhausted()) {
+            return false;
+        }
+        if (++visitCount % VISITS_PER_CLOCK_READ == 0) {
+            timeExceeded = System.nanoTime() - deadlineNanos > 0;
+        }
+        return true;
+    }
+
+    boolean isExhausted() {
+        return timeExceeded || isFull();
+    }
+
+    boolean isFull() {
+        return byteCount >= MAX_BYTES || (accumulator != null && accumulator.getGroupCount() >= MAX_GROUP_COUNT);
+    }
+
+    /** Returns whether the read selects {@code row}. {@code checksCondition} is false if the path ensures it. */
+    boolean selects(Row row, boolean checksCondition) {
+        scannedRowCount++;
+        return checksCondition ? selector.matches(row) : selector.matchesFilter(row);
+    }
+
+    /** Adds a selected row of {@code table}. {@code timestamp} matters only if the request asks for timestamps. */
+    void addRow(StoredTable table, Row row, long diff, long timestamp) {
+        switch (request.spec().reduction()) {
+            case ReadSpec.Accumulate accumulate -> accumulateRow(accumulate.accumulation(), row, diff, timestamp);
+            case ReadSpec.TopRows top when request.afterTimestamp() == null -> addTopRow(table, row, top);
+            case null, default -> append(resizeRow(table, row), diff, timestamp);
+        }
+    }
+
+    /** Adds a row of the stored accumulation if the read selects it. */
+    void addAdditiveRow(Row row, long diff, int keyWidth) {
+        if (storedSelector == null) {
+            ReadSpec.StoredAccumulation stored = Objects.requireNonNull(ReadPath.findStoredAccumulation(request.spec()));
+            storedSelector = RowSelector.compile(stored.condition(), stored.filter());
+        }
+        scannedRowCount++;
+        if (storedSelector.matches(row)) {
+            append(diff == 1 ? row : AdditiveRows.multiply(row, diff, keyWidth), 1, 0);
+        }
+    }
+
+    WorkerProtocol.Rows finish(List<WorkerProtocol.PartitionCursor> unfinished) {
+        drainAccumulator();
+        return new WorkerProtocol.Rows(updates, timestamps, unfinished, scannedRowCount);
+    }
+
+    private Row resizeRow(StoredTable table, Row row) {
+        return request.columnCount() == 0 ? row : table.resizeRow(row, request.columnCount());
+    }
+
+    private void accumulateRow(Accumulation accumulation, Row row, long diff, long timestamp) {
+        if (request.withTimestamps() && timestamp != accumulatorTimestamp) {
+            drainAccumulator();
+            accumulatorTimestamp = timestamp;
+        }
+        if (accumulator == null) {
+            accumulator = new Accumulator(accumulation);
+        }
+        accumulator.add(row, diff);
+    }
+
+    private void drainAccumulator() {
+        if (accumulator != null) {
+            accumulator.drain().forEach(group -> append(group.row(), 1, accumulatorTimestamp));
+        }
+    }
+
+    private void addTopRow(StoredTable table, Row row, ReadSpec.TopRows top) {
+        if (top.limit() == 0 || (isTopCandidate != null && !isTopCandidate.test(row))) {
+            return;
+        }
+        append(resizeRow(table, row), 1, 0);
+        if ((updates.size() - PRUNE_SLACK_ROWS) / 2 > top.limit()) {
+            RowOrder order = new RowOrder(RowOrder.appendColumns(top.order(), table.getDefinition().primaryKey()));
+            updates.sort(Comparator.comparing(Update::row, order));
+            List<Update> discarded = updates.subList((int) top.limit(), updates.size());
+            discarded.forEach(update -> byteCount -= update.row().getEncoded().length);
+            discarded.clear();
+            Row lastRow = updates.getLast().row();
+            isTopCandidate = candidate -> order.compare(candidate, lastRow) < 0;
+        }
+    }
+
+    private void append(Row row, long diff, long timestamp) {
+        updates.add(new Update(row, diff));
+        if (request.withTimestamps()) {
+            timestamps.add(timestamp);
+        }
+        byteCount += row.getEncoded().length;
+    }
+}

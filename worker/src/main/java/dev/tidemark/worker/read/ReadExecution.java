@@ -1,0 +1,84 @@
+package dev.tidemark.worker.read;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.table.StoredTable;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+/** Fills the page of one request from its partitions in turn, in one or more time slices. One thread at a time. */
+final class ReadExecution {
+    private final ReplicaLookup replicas;
+    private final WorkerProtocol.ReadRequest request;
+    private final Page page;
+    private final Deque<WorkerProtocol.PartitionCursor> unfinished;
+
+    ReadExecution(ReplicaLookup replicas, WorkerProtocol.ReadRequest request) {
+        this.replicas = replicas;
+        this.request = request;
+        this.page = new Page(request);
+        this.unfinished = new ArrayDeque<>(request.partitions());
+    }
+
+    /** Reads for about {@code durationNanos}, and returns whether more time would add nothing to the page. */
+    boolean runTimeSlice(long durationNanos) {
+        page.startTimeSlice(durationNanos);
+        long oldestTimestamp = Objects.requireNonNullElse(request.afterTimestamp(), request.timestamp());
+        while (!unfinished.isEmpty() && !page.isExhausted()) {
+            WorkerProtocol.PartitionCursor cursor = unfinished.removeFirst();
+            PageToken next = ReplicaAccess.<@Nullable PageToken>read(
+                    replicas,
+                    cursor.partition(),
+                    oldestTimestamp,
+                    request.timestamp(),
+                    replica -> readPartition(replica, PageToken.decode(cursor.token())));
+            if (next != null) {
+                unfinished.addFirst(new WorkerProtocol.PartitionCursor(cursor.partition(), next.encode()));
+            }
+        }
+        return unfinished.isEmpty() || page.isFull();
+    }
+
+    WorkerProtocol.Rows finish() {
+        return page.finish(List.copyOf(unfinished));
+    }
+
+    private @Nullable PageToken readPartition(PartitionReplica replica, @Nullable PageToken token) {
+        StoredTable table = replica.resolveTable(request.spec().tableId());
+        if (table == null) {
+            return null;
+        }
+        if (request.columnCount() > table.getDefinition().columns().size()) {
+            throw ReadRefusal.createUnavailable("this worker has yet to apply the catalog of the request");
+        }
+        Long afterTimestamp = request.afterTimestamp();
+        if (afterTimestamp == null) {
+            return new SnapshotReader(table, selectPath(replica, table, request.timestamp(), token), page).read(token);
+        }
+        if (token == null ? !request.withTimestamps() : token.keyspaceId() != table.getHistoryId()) {
+            ReadPath path = selectPath(replica, table, afterTimestamp, token);
+            DifferenceReader difference = new DifferenceReader(table, path, page, afterTimestamp);
+            if (token != null || difference.isCheaperThanHistory()) {
+                return difference.read(token);
+            }
+        }
+        return new HistoryReader(table, page, afterTimestamp).read(token);
+    }
+
+    private ReadPath selectPath(PartitionReplica replica, StoredTable table, long timestamp, @Nullable PageToken token) {
+        int partitionCount = replicas.getPartitionCount();
+        ReadPath path = ReadPath.select(
+                table,
+                request.spec(),
+                timestamp,
+                token,
+                key -> Topology.getPartition(key, partitionCount) == replica.getPartition());
+        if (path == null) {
+            throw ReadRefusal.createUnavailable("the index or accumulation of the page token is not built here");
+        }
+        return path;
+    }
+}

@@ -1,0 +1,148 @@
+package dev.tidemark.worker.read;
+
+import com.google.common.base.VerifyException;
+
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.FailStop;
+import dev.tidemark.dataflow.source.KeyCondition;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/**
+ * Schedules reads. A first page starts on the thread that received or released it, so a small read needs no hand-off. If
+ * that short slice is not enough it moves to a pool. Look-ups and scans have separate pools, so neither delays the other.
+ */
+public final class ReadService implements AutoCloseable {
+    private static final long INLINE_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
+    private static final long PAGE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int MAX_INLINE_KEY_COUNT = 256;
+    private static final int MAX_QUEUED_READS = 4096;
+
+    private final ReplicaLookup replicas;
+    private final FrontierWaiters waiters;
+    private final ExecutorService lookUpPool;
+    private final ExecutorService scanPool;
+    private final Counter readCounter;
+    private final Counter scannedRowCounter;
+    private final Counter refusalCounter;
+
+    public ReadService(ReplicaLookup replicas, FrontierWaiters waiters, int threadCount, MeterRegistry meters) {
+        this.replicas = replicas;
+        this.waiters = waiters;
+        this.lookUpPool = createPool("worker-look-up-", Math.max(2, threadCount));
+        this.scanPool = createPool("worker-scan-", Math.max(2, threadCount));
+        this.readCounter = meters.counter("tidemark.worker.reads");
+        this.scannedRowCounter = meters.counter("tidemark.worker.rows.scanned");
+        this.refusalCounter = meters.counter("tidemark.worker.reads.refused");
+    }
+
+    /** Handles {@link WorkerProtocol#READ} without blocking. */
+    public CompletableFuture<WorkerProtocol.ReadResponse> read(WorkerProtocol.ReadRequest request) {
+        CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();
+        runGuarded(response, () -> {
+            request.partitions().forEach(cursor -> checkServing(cursor.partition()));
+            runWhenApplied(request.timestamp(), response, () -> startRead(request, response));
+        });
+        return response;
+    }
+
+    /** Handles {@link WorkerProtocol#VALIDATE_STAGE} without blocking. */
+    public CompletableFuture<WorkerProtocol.ReadResponse> validateStage(WorkerProtocol.ValidateStage request) {
+        CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();
+        long newestTimestamp = Math.max(request.timestamp(), request.chunkTimestamp());
+        Runnable validation = () -> response.complete(ReplicaAccess.read(
+                replicas,
+                request.partition(),
+                request.timestamp(),
+                newestTimestamp,
+                replica -> StageValidator.validate(replica, request)));
+        // A repeated validation is short, and may run while other commits are deferred.
+        Executor pool = request.afterTimestamp() == 0 ? scanPool : lookUpPool;
+        runGuarded(response, () -> {
+            checkServing(request.partition());
+            runWhenApplied(newestTimestamp, response, () -> pool.execute(() -> runGuarded(response, validation)));
+        });
+        return response;
+    }
+
+    @Override
+    public void close() {
+        lookUpPool.close();
+        scanPool.close();
+    }
+
+    private void startRead(WorkerProtocol.ReadRequest request, CompletableFuture<WorkerProtocol.ReadResponse> response) {
+        ReadExecution execution = new ReadExecution(replicas, request);
+        boolean isFirstPage = request.partitions().stream().allMatch(cursor -> cursor.token().getLength() == 0);
+        int keyCount = request.spec().condition() instanceof KeyCondition.Equal equal ? equal.keys().size() : 0;
+        if (isFirstPage && keyCount <= MAX_INLINE_KEY_COUNT && execution.runTimeSlice(INLINE_SLICE_NANOS)) {
+            completeRead(execution, response);
+            return;
+        }
+        boolean isLookUp = isFirstPage
+                && (keyCount > 0
+                        || request.afterTimestamp() != null
+                        || ReadPath.findStoredAccumulation(request.spec()) != null);
+        (isLookUp ? lookUpPool : scanPool).execute(() -> runGuarded(response, () -> {
+            execution.runTimeSlice(PAGE_SLICE_NANOS);
+            completeRead(execution, response);
+        }));
+    }
+
+    private void completeRead(ReadExecution execution, CompletableFuture<WorkerProtocol.ReadResponse> response) {
+        WorkerProtocol.Rows rows = execution.finish();
+        readCounter.increment();
+        scannedRowCounter.increment(rows.scannedRowCount());
+        response.complete(rows);
+    }
+
+    private void checkServing(int partition) {
+        if (replicas.findServingReplica(partition) == null) {
+            throw ReplicaAccess.createNotServing(partition);
+        }
+    }
+
+    private void runWhenApplied(long timestamp, CompletableFuture<WorkerProtocol.ReadResponse> response, Runnable step) {
+        waiters.runWhenApplied(
+                timestamp,
+                () -> runGuarded(response, step),
+                reason -> refuse(response, new WorkerProtocol.Unavailable(reason)));
+    }
+
+    /** Runs one step of a request, and turns its failure into the response, because the thread may be the apply thread. */
+    private void runGuarded(CompletableFuture<WorkerProtocol.ReadResponse> response, Runnable step) {
+        try {
+            step.run();
+        } catch (ReadRefusal refusal) {
+            refuse(response, refusal.getResponse());
+        } catch (RejectedExecutionException _) {
+            refuse(response, new WorkerProtocol.Unavailable("the read queue is full or the worker is stopping"));
+        } catch (VerifyException | InternalError e) {
+            FailStop.halt("a read found a broken invariant or an unreadable file", e);
+        } catch (RuntimeException | StackOverflowError e) {
+            response.completeExceptionally(e);
+        }
+    }
+
+    private void refuse(CompletableFuture<WorkerProtocol.ReadResponse> response, WorkerProtocol.ReadResponse refusal) {
+        refusalCounter.increment();
+        response.complete(refusal);
+    }
+
+    private static ExecutorService createPool(String namePrefix, int threadCount) {
+        return new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_QUEUED_READS),
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tidemark.worker.read;
+
+import com.google.common.base.Verify;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.RangeScan;
+import dev.tidemark.worker.store.Snapshot;
+import dev.tidemark.worker.table.LocalAggregate;
+import dev.tidemark.worker.table.SecondaryIndex;
+import dev.tidemark.worker.table.StoredTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+/** Reads the rows that a {@link ReadPath} finds at one timestamp into a page. Not thread-safe. */
+final class SnapshotReader {
+    private final StoredTable table;
+    private final ReadPath path;
+    private final Page page;
+    private final long timestamp;
+    private final Snapshot rows;
+    private long rangeRowCount;
+    private @Nullable Row boundaryRow;
+
+    SnapshotReader(StoredTable table, ReadPath path, Page page) {
+        this.table = table;
+        this.path = path;
+        this.page = page;
+        this.timestamp = page.getRequest().timestamp();
+        this.rows = table.getKeyspace().openSnapshot(timestamp);
+    }
+
+    /** Continues at {@code token}, and returns the next token, or null if the partition is finished. */
+    @Nullable
+    PageToken read(@Nullable PageToken token) {
+        boolean isDescending = path.order() != null && path.order().isDescending();
+        KeyRange remainder = KeyRange.ALL;
+        if (token != null) {
+            remainder = isDescending
+                    ? new KeyRange(remainder.lower(), token.position())
+                    : new KeyRange(token.position(), remainder.upper());
+            rangeRowCount = token.rowCount();
+            boundaryRow = token.boundaryRow();
+        }
+        for (KeyRange range : isDescending ? path.ranges().reversed() : path.ranges()) {
+            KeyRange remaining = range.intersect(remainder);
+            if (remaining.isEmpty()) {
+                continue;
+            }
+            byte[] position = isDescending ? scanDescending(remaining, range) : readAscending(remaining, range);
+            if (position != null) {
+                return new PageToken(path.source().getId(), Bytes.wrap(position), rangeRowCount, boundaryRow);
+            }
+            rangeRowCount = 0;
+            boundaryRow = null;
+        }
+        return null;
+    }
+
+    private byte @Nullable [] readAscending(KeyRange remaining, KeyRange range) {
+        byte[] lowerKey = remaining.lower().getArray();
+        if (!page.tryVisit()) {
+            return lowerKey;
+        }
+        if (path.isPointLookUp()) {
+            byte[] encoded = rows.get(lowerKey);
+            if (encoded != null) {
+                addRow(encoded, range);
+            }
+            return null;
+        }
+        try (RangeScan scan = path.source().getKeyspace().openScan(lowerKey, remaining.upper().getArray(), timestamp)) {
+            boolean isFirst = true;
+            for (Cursor entry = scan.next(); entry != null; entry = scan.next()) {
+                if (!isFirst && !page.tryVisit()) {
+                    return entry.copyKey();
+                }
+                isFirst = false;
+                if (!entry.isTombstone() && !addRow(fetchRow(entry), range)) {
+                    break;
+                }
+            }
+        }
+        return null;
+    }
+
+    private byte @Nullable [] scanDescending(KeyRange remaining, KeyRange range) {
+        Snapshot snapshot = path.source().getKeyspace().openSnapshot(timestamp);
+        Cursor cursor = snapshot.openCursor();
+        KeyRange unread = remaining;
+        while (!unread.isEmpty()) {
+            byte[] upperKey = unread.upper().getArray();
+            if (!page.tryVisit()) {
+                return upperKey;
+            }
+            KeyRange window = unread.intersect(new KeyRange(Bytes.wrap(snapshot.findWindowStart(upperKey)), unread.upper()));
+            List<Bytes> keys = new ArrayList<>();
+            List<byte[]> values = new ArrayList<>();
+            boolean found = cursor.seek(window.lower().getArray());
+            for (; found && cursor.compareKey(upperKey) < 0; found = cursor.next()) {
+                byte[] value = cursor.copyValue();
+                if (value != null) {
+                    keys.add(Bytes.wrap(cursor.copyKey()));
+                    values.add(value);
+                }
+            }
+            for (int index = keys.size() - 1; index >= 0; index--) {
+                if (!addRow(fetchRow(keys.get(index).getArray(), values.get(index)), range)) {
+                    return null;
+                }
+                if (index > 0 && !page.tryVisit()) {
+                    return keys.get(index).getArray();
+                }
+            }
+            unread = new KeyRange(unread.lower(), window.lower());
+        }
+        return null;
+    }
+
+    private byte[] fetchRow(Cursor entry) {
+        return path.source() instanceof SecondaryIndex
+                ? getIndexedRow(SecondaryIndex.getPrimaryKey(entry))
+                : Objects.requireNonNull(entry.copyValue());
+    }
+
+    private byte[] fetchRow(byte[] key, byte[] value) {
+        return path.source() instanceof SecondaryIndex ? getIndexedRow(SecondaryIndex.getPrimaryKey(key, value)) : value;
+    }
+
+    private byte[] getIndexedRow(byte[] primaryKey) {
+        return Verify.verifyNotNull(rows.get(primaryKey), "an index entry refers to a row that does not exist");
+    }
+
+    /** Adds the row if it is selected. Returns false if the rest of {@code range} cannot be part of the result. */
+    private boolean addRow(byte[] encoded, KeyRange range) {
+        if (path.source() instanceof LocalAggregate aggregate) {
+            page.addAdditiveRow(Row.wrapEncoded(encoded), 1, aggregate.getKeyWidth());
+            return true;
+        }
+        Row row = table.decodeRow(encoded);
+        OrderMatch order = path.order();
+        if (order != null && boundaryRow != null && order.isPastBoundary(row, boundaryRow, range)) {
+            return false;
+        }
+        if (page.selects(row, !path.coversCondition())) {
+            page.addRow(table, row, 1, timestamp);
+            if (order != null && ++rangeRowCount == order.limit()) {
+                boundaryRow = row;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tidemark.worker.read;
+
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DeltaLayer;
+import dev.tidemark.worker.store.DiffList;
+import dev.tidemark.worker.store.Snapshot;
+import dev.tidemark.worker.store.ValueKind;
+import dev.tidemark.worker.table.ChangeHistory;
+import dev.tidemark.worker.table.DeltaBatch;
+import dev.tidemark.worker.table.StoredTable;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+/** Finds a staged insertion that would leave two rows with one primary key. Not thread-safe. */
+final class StageValidator {
+    private final StoredTable table;
+    private final Snapshot storedRows;
+    private final DeltaLayer stage;
+    private final List<DeltaBatch> batches;
+    private final long afterTimestamp;
+    private @Nullable Row duplicate;
+
+    private StageValidator(StoredTable table, List<DeltaBatch> batches, long afterTimestamp, long timestamp) {
+        this.table = table;
+        this.storedRows = table.getKeyspace().openSnapshot(timestamp);
+        this.stage = sumBatches(batches);
+        this.batches = batches;
+        this.afterTimestamp = afterTimestamp;
+    }
+
+    /** Answers {@code request}, after waiting until the chunks are sorted. The caller must hold a pin. */
+    static WorkerProtocol.Rows validate(PartitionReplica replica, WorkerProtocol.ValidateStage request) {
+        for (var staged : replica.captureStage(request.stageId()).entrySet()) {
+            StoredTable table = replica.resolveTable(staged.getKey());
+            if (table == null || table.isAdditive()) {
+                continue;
+            }
+            StageValidator validator =
+                    new StageValidator(table, staged.getValue().join(), request.afterTimestamp(), request.timestamp());
+            Row duplicate = validator.findDuplicate(replica);
+            if (duplicate != null) {
+                return new WorkerProtocol.Rows(List.of(new Update(duplicate, 1)), List.of(), List.of(), 0);
+            }
+        }
+        return new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0);
+    }
+
+    private @Nullable Row findDuplicate(PartitionReplica replica) {
+        if (afterTimestamp > 0 && afterTimestamp >= replica.getSince()) {
+            checkChangedKeys();
+            // The history may have been discarded while it was read.
+            if (afterTimestamp >= replica.getSince()) {
+                return duplicate;
+            }
+        }
+        Cursor sums = stage.openDeltaCursor();
+        for (boolean found = sums.seek(new byte[0]); found && duplicate == null; found = sums.next()) {
+            checkSum(sums);
+        }
+        return duplicate;
+    }
+
+    private void checkChangedKeys() {
+        List<DeltaBatch> newBatches = batches.stream()
+                .filter(batch -> batch.timestamp() > afterTimestamp)
+                .toList();
+        // Deltas that cancel among the new batches leave the sum of their key as it was when it was last checked.
+        Cursor newKeys = sumBatches(newBatches).openDeltaCursor();
+        for (boolean found = newKeys.seek(new byte[0]); found && duplicate == null; found = newKeys.next()) {
+            checkKey(newKeys.copyKey());
+        }
+        byte[] start = ChangeHistory.encodePosition(afterTimestamp + 1, new byte[0]);
+        table.getHistory().scan(start, storedRows.getTimestamp(), (_, change, primaryKeyLength) -> {
+            checkKey(change.copyKeySuffix(primaryKeyLength));
+            return duplicate == null;
+        });
+    }
+
+    private void checkKey(byte[] key) {
+        Cursor sum = stage.findDeltaSum(key);
+        if (sum != null) {
+            checkSum(sum);
+        }
+    }
+
+    private void checkSum(Cursor sum) {
+        long addedCount = DiffList.sumDiffs(sum.readValue());
+        if (addedCount > 1 || (addedCount == 1 && storedRows.get(sum.copyKey()) != null)) {
+            DiffList.forEach(sum.readValue(), (encoded, diff) -> {
+                if (diff > 0) {
+                    duplicate = table.decodeRow(encoded);
+                }
+            });
+        }
+    }
+
+    private DeltaLayer sumBatches(List<DeltaBatch> inputs) {
+        return new DeltaLayer(Objects.requireNonNull(DeltaBatch.collectRuns(inputs, table.getId())), ValueKind.REPLACING, 0);
+    }
+}

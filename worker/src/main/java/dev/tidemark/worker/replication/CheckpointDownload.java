@@ -1,0 +1,83 @@
+package dev.tidemark.worker.replication;
+
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import dev.tidemark.worker.partition.Manifest;
+import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.Run;
+import dev.tidemark.worker.store.RunDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.io.OutputStream;
+
+/** Copies the checkpoint of one partition from a peer into a directory, on the calling thread. */
+record CheckpointDownload(Transport transport, int partition, Path directory, BooleanSupplier shouldStop) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointDownload.class);
+    private static final long OPEN_TIMEOUT_MILLIS = 2_000;
+    private static final long READ_TIMEOUT_MILLIS = 10_000;
+
+    /**
+     * Returns whether {@code directory} now holds a verified, durable checkpoint newer than {@code afterTimestamp}.
+     *
+     * @param startListener receives the timestamp of the checkpoint before its files are copied
+     * @throws IOException if the local disk fails
+     */
+    boolean tryCopy(NodeAddress peer, long afterTimestamp, LongConsumer startListener) throws IOException {
+        try {
+            var request = new CheckpointProtocol.OpenRequest(partition, afterTimestamp);
+            switch (transport.call(peer, CheckpointProtocol.OPEN, request, OPEN_TIMEOUT_MILLIS).join()) {
+                case CheckpointProtocol.Refused refused ->
+                    LOGGER.debug("{} has no checkpoint of partition {}: {}", peer, partition, refused.reason());
+                case CheckpointProtocol.Offered offered -> {
+                    startListener.accept(offered.manifest().timestamp());
+                    copyCheckpoint(peer, offered);
+                    return true;
+                }
+            }
+        } catch (CompletionException | CancellationException | CorruptDataException e) {
+            LOGGER.warn("copying partition {} from {} failed: {}", partition, peer, e.getMessage());
+        }
+        Directories.deleteRecursively(directory);
+        return false;
+    }
+
+    private void copyCheckpoint(NodeAddress peer, CheckpointProtocol.Offered offered) throws IOException {
+        Directories.deleteRecursively(directory);
+        Files.createDirectories(directory);
+        try (RunDirectory runs = new RunDirectory(directory, Set.of())) {
+            for (long runId : offered.manifest().collectRunIds()) {
+                copyRun(peer, offered.lease(), runId);
+                Run run = runs.openRun(runId);
+                run.verifyBlocks();
+                run.sync();
+            }
+        } finally {
+            transport.call(peer, CheckpointProtocol.CLOSE, offered.lease(), OPEN_TIMEOUT_MILLIS);
+        }
+        Manifest.getFile(directory).write(offered.manifest());
+    }
+
+    private void copyRun(NodeAddress peer, CheckpointProtocol.Lease lease, long runId) throws IOException {
+        try (OutputStream output = Files.newOutputStream(RunDirectory.getFile(directory, runId))) {
+            long offset = 0;
+            CheckpointProtocol.RunPart part;
+            do {
+                if (shouldStop.getAsBoolean()) {
+                    throw new CancellationException("the replica is stopping");
+                }
+                var request = new CheckpointProtocol.ReadRun(lease, runId, offset);
+                part = transport.call(peer, CheckpointProtocol.READ, request, READ_TIMEOUT_MILLIS).join();
+                output.write(part.data().getArray());
+                offset += part.data().getLength();
+            } while (offset < part.fileBytes());
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package dev.tidemark.worker.replication;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.worker.partition.Manifest;
+/** The calls with which a worker copies the checkpoint of a partition from another worker. */
+final class CheckpointProtocol {
+    static final Endpoint<OpenRequest, OpenResponse> OPEN =
+            Endpoint.of("worker.checkpoint.open", Lane.BULK, OpenRequest.class, OpenResponse.class);
+    static final Endpoint<ReadRun, RunPart> READ =
+            Endpoint.of("worker.checkpoint.read", Lane.BULK, ReadRun.class, RunPart.class);
+    static final Endpoint<Lease, Empty> CLOSE =
+            Endpoint.of("worker.checkpoint.close", Lane.BULK, Lease.class, Empty.class);
+
+    private CheckpointProtocol() {}
+
+    /** Asks for a checkpoint that is newer than {@code afterTimestamp}. */
+    record OpenRequest(int partition, long afterTimestamp) {}
+
+    /** The answer to {@link OpenRequest}. */
+    sealed interface OpenResponse {}
+
+    /** A checkpoint whose runs are kept until {@code lease} is closed or has been unused for a while. */
+    record Offered(Lease lease, Manifest manifest) implements OpenResponse {}
+
+    record Refused(String reason) implements OpenResponse {}
+
+    record Lease(long id) {}
+
+    record ReadRun(Lease lease, long runId, long offset) {}
+
+    record RunPart(Bytes data, long fileBytes) {}
+}

@@ -1,0 +1,27 @@
+package dev.tidemark.worker.replication;
+
+import dev.tidemark.worker.store.RecordFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+
+/** Removes and replaces the directories of replicas. */
+final class Directories {
+    private Directories() {}
+
+    static void deleteRecursively(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    /** Renames {@code source} to {@code target} durably, after deleting {@code target}. */
+    static void replaceDirectory(Path source, Path target) throws IOException {
+        deleteRecursively(target);
+        Files.move(source, target);
+        RecordFile.syncPath(Objects.requireNonNull(target.getParent()));
+    }
+}

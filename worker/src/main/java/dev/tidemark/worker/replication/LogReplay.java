@@ -1,0 +1,71 @@
+package dev.tidemark.worker.replication;
+
+import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.LogFeed;
+import dev.tidemark.worker.partition.PartitionReplica;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+/** Replays the log into one replica, on the calling thread, until it can join the {@link SharedFollower}. */
+record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
+    private static final long POLL_TIMEOUT_MILLIS = 20;
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** Joining moves the shared cursor back to the new member, which delays the reads of all members by about this much. */
+    private static final long MAX_JOIN_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(20);
+
+    private static final int MAX_SPEEDUP_AT_HEAD = 2;
+    private static final int MIN_IDLE_DIVISOR_AT_HEAD = 10;
+
+    /** Returns false if the log no longer has the next entry. Otherwise it ends when caught up, or when told to stop. */
+    boolean catchUp(PartitionReplica replica, BooleanSupplier shouldStop) throws InterruptedException {
+        List<PartitionReplica> replicas = List.of(replica);
+        try (LogFeed.Cursor cursor = feed.openCursor(replica.getAppliedTimestamp(), Set.of(replica.getPartition()))) {
+            Window window = new Window(replica.getAppliedTimestamp());
+            while (!shouldStop.getAsBoolean()) {
+                long pollStartNanos = System.nanoTime();
+                if (!(cursor.poll(POLL_TIMEOUT_MILLIS) instanceof LogFeed.Batch.Entries(List<LogEntry> entries))) {
+                    return false;
+                }
+                window.idleNanos += System.nanoTime() - pollStartNanos;
+                entries.forEach(entry -> applier.applyEntry(entry, replicas));
+                long applied = replica.getAppliedTimestamp();
+                Long frontier = follower.findFrontier();
+                if (frontier != null && applied >= frontier - MAX_JOIN_LAG_MICROS) {
+                    break;
+                }
+                if (window.isComplete()) {
+                    if (frontier == null && window.isAtHead(applied)) {
+                        break;
+                    }
+                    window = new Window(applied);
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Recognizes the head of the log when no other replica marks it. A mistake only makes reads wait. */
+    private static final class Window {
+        private final long startNanos = System.nanoTime();
+        private final long startTimestamp;
+        private long idleNanos;
+
+        Window(long startTimestamp) {
+            this.startTimestamp = startTimestamp;
+        }
+
+        boolean isComplete() {
+            return System.nanoTime() - startNanos >= WINDOW_NANOS;
+        }
+
+        /** At the head, the replica waits for entries, and their timestamps advance no faster than real time. */
+        boolean isAtHead(long appliedTimestamp) {
+            long elapsedNanos = System.nanoTime() - startNanos;
+            return appliedTimestamp > 0
+                    && idleNanos >= elapsedNanos / MIN_IDLE_DIVISOR_AT_HEAD
+                    && appliedTimestamp - startTimestamp
+                            <= MAX_SPEEDUP_AT_HEAD * TimeUnit.NANOSECONDS.toMicros(elapsedNanos);
+        }
+    }
+}

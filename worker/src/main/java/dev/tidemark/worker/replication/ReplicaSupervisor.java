@@ -1,0 +1,165 @@
+package dev.tidemark.worker.replication;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+
+import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.core.FailStop;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.store.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+/**
+ * Takes one partition through its life cycle on a thread of its own: open the local checkpoint, replay the log, serve,
+ * and start over from a peer's checkpoint if the data is corrupt or the log has been truncated past it.
+ */
+public final class ReplicaSupervisor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSupervisor.class);
+    private static final String DIRECTORY_PREFIX = "partition-";
+    private static final long COPY_RETRY_DELAY_MILLIS = 250;
+
+    private final int partition;
+    private final ReplicaContext context;
+    private final Path directory;
+    private final Path incomingDirectory;
+    /** Damaged data is kept here until the partition is served again, in case no other copy exists. */
+    private final Path corruptDirectory;
+
+    private final Thread thread;
+    private final CompletableFuture<StopMode> stopRequest = new CompletableFuture<>();
+    private volatile Phase phase = new Phase(PartitionStatus.State.CATCHING_UP, null, 0);
+
+    /** What happens to the data of a replica when it stops. */
+    public enum StopMode {
+        KEEP_DATA,
+        DELETE_DATA
+    }
+
+    private record Phase(PartitionStatus.State state, @Nullable PartitionReplica replica, long copiedTimestamp) {}
+
+    /** Starts the thread. */
+    public ReplicaSupervisor(int partition, ReplicaContext context) {
+        this.partition = partition;
+        this.context = context;
+        this.directory = context.directory().resolve(DIRECTORY_PREFIX + partition);
+        this.incomingDirectory = context.directory().resolve(DIRECTORY_PREFIX + partition + ".incoming");
+        this.corruptDirectory = context.directory().resolve(DIRECTORY_PREFIX + partition + ".corrupt");
+        this.thread = Thread.ofPlatform().name("worker-partition-" + partition).daemon().start(this::run);
+    }
+
+    /** Deletes what an earlier process left of {@code partition}, which no supervisor may be running. */
+    public static void deleteData(Path workerDirectory, int partition) throws IOException {
+        for (String suffix : List.of("", ".incoming", ".corrupt")) {
+            Directories.deleteRecursively(workerDirectory.resolve(DIRECTORY_PREFIX + partition + suffix));
+        }
+    }
+
+    public @Nullable PartitionReplica findOpenReplica() {
+        return phase.replica();
+    }
+
+    public @Nullable PartitionReplica findServingReplica() {
+        Phase current = phase;
+        return current.state() == PartitionStatus.State.SERVING ? current.replica() : null;
+    }
+
+    public PartitionStatus getStatus() {
+        Phase current = phase;
+        PartitionReplica replica = current.replica();
+        if (replica == null) {
+            return new PartitionStatus(partition, current.state(), current.copiedTimestamp(), 0);
+        }
+        long durableTimestamp = replica.getDurableManifest().timestamp();
+        return new PartitionStatus(partition, current.state(), replica.getAppliedTimestamp(), durableTimestamp);
+    }
+
+    /** Asks the thread to stop, and returns at once. */
+    public void requestStop(StopMode mode) {
+        stopRequest.complete(mode);
+    }
+
+    public boolean isStopped() {
+        return !thread.isAlive();
+    }
+
+    public void awaitStop() {
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private void run() {
+        try {
+            Directories.deleteRecursively(incomingDirectory);
+            while (!stopRequest.isDone()) {
+                try {
+                    runReplica();
+                } catch (CorruptDataException e) {
+                    LOGGER.error("partition {} will be recovered from the log or a peer: {}", partition, e.getMessage());
+                    Directories.replaceDirectory(directory, corruptDirectory);
+                }
+            }
+            if (stopRequest.join() == StopMode.DELETE_DATA) {
+                deleteData(context.directory(), partition);
+            }
+        } catch (Throwable e) {
+            FailStop.halt("the replica of partition " + partition + " failed", e);
+        }
+    }
+
+    /** Returns when the supervisor must stop, or has tried to replace a replica that the log has left behind. */
+    private void runReplica() throws IOException, InterruptedException {
+        PartitionReplica replica = PartitionReplica.open(partition, directory, context.pools());
+        try (replica) {
+            phase = new Phase(PartitionStatus.State.CATCHING_UP, replica, 0);
+            BooleanSupplier shouldStop = () -> stopRequest.isDone() || replica.getFailure().isDone();
+            LogReplay replay = new LogReplay(context.feed(), context.applier(), context.follower());
+            if (replay.catchUp(replica, shouldStop) && !shouldStop.getAsBoolean()) {
+                serveReads(replica);
+            }
+            phase = new Phase(PartitionStatus.State.COPYING, null, 0);
+            if (replica.getFailure().isDone()) {
+                throw new CorruptDataException(directory, replica.getFailure().join());
+            }
+            if (stopRequest.getNow(StopMode.DELETE_DATA) == StopMode.KEEP_DATA) {
+                replica.writeCheckpoint();
+            }
+        }
+        if (!stopRequest.isDone() && !copyCheckpoint(replica.getAppliedTimestamp())) {
+            Thread.sleep(COPY_RETRY_DELAY_MILLIS);
+        }
+    }
+
+    private void serveReads(PartitionReplica replica) throws IOException {
+        CompletableFuture<Boolean> truncated = new CompletableFuture<>();
+        context.follower().addReplica(replica, () -> truncated.complete(true));
+        phase = new Phase(PartitionStatus.State.SERVING, replica, 0);
+        LOGGER.info("partition {} is serving from timestamp {}", partition, replica.getAppliedTimestamp());
+        Directories.deleteRecursively(corruptDirectory);
+        CompletableFuture.anyOf(truncated, replica.getFailure(), stopRequest).join();
+        phase = new Phase(PartitionStatus.State.CATCHING_UP, replica, 0);
+        context.follower().removeReplica(replica);
+    }
+
+    /** The local checkpoint stays until its replacement is complete. */
+    private boolean copyCheckpoint(long afterTimestamp) throws IOException {
+        var download = new CheckpointDownload(context.transport(), partition, incomingDirectory, stopRequest::isDone);
+        List<NodeAddress> peers = new ArrayList<>(context.peerLookup().apply(partition));
+        Collections.shuffle(peers);
+        for (NodeAddress peer : peers) {
+            if (download.tryCopy(
+                    peer, afterTimestamp, timestamp -> phase = new Phase(PartitionStatus.State.COPYING, null, timestamp))) {
+                Directories.replaceDirectory(incomingDirectory, directory);
+                LOGGER.info("partition {} was copied from {}", partition, peer);
+                return true;
+            }
+        }
+        return false;
+    }
+}

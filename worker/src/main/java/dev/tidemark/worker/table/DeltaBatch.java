@@ -1,0 +1,72 @@
+package dev.tidemark.worker.table;
+
+import dev.tidemark.worker.store.DeltaRuns;
+import dev.tidemark.worker.store.Memtable;
+import dev.tidemark.worker.store.Run;
+import dev.tidemark.worker.store.RunDirectory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+/**
+ * The deltas that some updates of a table cause, as one run for each target keyspace.
+ *
+ * @param timestamp the log timestamp of the last of those updates
+ * @param level how many merges the updates have been through
+ * @param runs by the id of their {@link DeltaTarget}; the holder of the batch owns them
+ */
+public record DeltaBatch(long timestamp, int level, Map<Integer, Run> runs) {
+    private static final int MERGE_WIDTH = 8;
+
+    /** Sorts the deltas of {@code updates} into new runs. */
+    public static DeltaBatch write(
+            RunDirectory directory, List<DeltaTarget> targets, List<KeyedUpdate> updates, long timestamp) {
+        Map<Integer, Run> runs = new HashMap<>();
+        for (DeltaTarget target : targets) {
+            Memtable deltas = new Memtable();
+            target.writeDeltas(updates, deltas);
+            runs.put(target.getId(), DeltaRuns.writeMemtable(directory, target.getKeyspace().getOptions(), deltas));
+        }
+        return new DeltaBatch(timestamp, 0, runs);
+    }
+
+    /** Returns batches of one level that should be merged, or none. This keeps the number of batches logarithmic. */
+    public static List<DeltaBatch> selectMergeInputs(List<DeltaBatch> batches) {
+        return batches.stream().collect(Collectors.groupingBy(DeltaBatch::level)).values().stream()
+                .filter(group -> group.size() >= MERGE_WIDTH)
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    /** Writes the sum of {@code inputs} for those of {@code targets} that all of them cover. */
+    public static DeltaBatch merge(RunDirectory directory, List<DeltaTarget> targets, List<DeltaBatch> inputs) {
+        Map<Integer, Run> runs = new HashMap<>();
+        for (DeltaTarget target : targets) {
+            List<Run> inputRuns = collectRuns(inputs, target.getId());
+            if (inputRuns != null) {
+                runs.put(target.getId(), DeltaRuns.merge(directory, target.getKeyspace().getOptions(), inputRuns));
+            }
+        }
+        long timestamp = inputs.stream().mapToLong(DeltaBatch::timestamp).max().orElseThrow();
+        return new DeltaBatch(timestamp, inputs.getFirst().level() + 1, runs);
+    }
+
+    /** Returns the run of each batch for {@code targetId}, or null if one was written before that target existed. */
+    public static @Nullable List<Run> collectRuns(List<DeltaBatch> batches, int targetId) {
+        List<Run> result = new ArrayList<>(batches.size());
+        for (DeltaBatch batch : batches) {
+            Run run = batch.runs().get(targetId);
+            if (run == null) {
+                return null;
+            }
+            result.add(run);
+        }
+        return result;
+    }
+
+    public void release(RunDirectory directory) {
+        directory.release(runs.values());
+    }
+}

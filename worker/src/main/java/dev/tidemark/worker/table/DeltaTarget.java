@@ -1,0 +1,15 @@
+package dev.tidemark.worker.table;
+
+import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.Memtable;
+import java.util.List;
+/** A keyspace whose changes can be computed from unordered updates of its table, ahead of their commit. */
+public interface DeltaTarget {
+    /** Returns the catalog id of the table, index or accumulation. */
+    int getId();
+
+    Keyspace getKeyspace();
+
+    /** Puts the deltas that {@code updates} cause into {@code deltas}. Any thread may call it. */
+    void writeDeltas(List<KeyedUpdate> updates, Memtable deltas);
+}

@@ -1,0 +1,182 @@
+package dev.tidemark.worker.table;
+
+import com.google.common.base.Verify;
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DiffList;
+import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.KeyspaceOptions;
+import dev.tidemark.worker.store.Memtable;
+import dev.tidemark.worker.store.ValueKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+/** One partition of a table under one version of its definition. Any thread may read it. */
+public final class StoredTable implements DeltaTarget {
+    private final TableDefinition definition;
+    private final Keyspace rows;
+    private final ChangeHistory history;
+    private final List<DerivedKeyspace> derivedKeyspaces = new ArrayList<>();
+
+    /** Binds {@code definition} to keyspaces. Those of earlier versions of the definition stay in use. */
+    public StoredTable(TableDefinition definition, KeyspaceProvider provider) {
+        this.definition = definition;
+        this.rows = provider.getKeyspace(definition.id(), createRowOptions(definition), false);
+        this.history = new ChangeHistory(provider.getKeyspace(
+                getHistoryId(), ChangeHistory.createOptions(rows.getOptions().kind()), false));
+        // Changes of an accumulation table carry differences, from which no index entry or aggregate follows.
+        if (!isAdditive()) {
+            createDerivedKeyspaces(provider);
+        }
+    }
+
+    public TableDefinition getDefinition() {
+        return definition;
+    }
+
+    @Override
+    public int getId() {
+        return definition.id();
+    }
+
+    /** Returns the id of the history's keyspace. Catalog ids are positive, so it is unique. */
+    public int getHistoryId() {
+        return -definition.id();
+    }
+
+    /** Returns the keyspace that maps primary keys to rows. */
+    @Override
+    public Keyspace getKeyspace() {
+        return rows;
+    }
+
+    public ChangeHistory getHistory() {
+        return history;
+    }
+
+    public List<DerivedKeyspace> getDerivedKeyspaces() {
+        return derivedKeyspaces;
+    }
+
+    /** Returns the rows and the derived keyspaces. */
+    public List<DeltaTarget> getDeltaTargets() {
+        return Stream.<DeltaTarget>concat(Stream.of(this), derivedKeyspaces.stream()).toList();
+    }
+
+    public boolean isAdditive() {
+        return definition.kind() == TableKind.ACCUMULATION;
+    }
+
+    /** Returns the stored row {@code encoded} with the columns that were added after it was written. */
+    public Row decodeRow(byte[] encoded) {
+        return resizeRow(Row.wrapEncoded(encoded), definition.columns().size());
+    }
+
+    /** Pads or cuts {@code row} to the first {@code columnCount} columns. A row of that width is not decoded. */
+    public Row resizeRow(Row row, int columnCount) {
+        long width = new ByteReader(row.getEncoded()).readUnsigned();
+        if (width == columnCount) {
+            return row;
+        }
+        @Nullable Object[] values = Arrays.copyOf(row.getValues(), columnCount);
+        for (int column = (int) width; column < columnCount; column++) {
+            values[column] = definition.columns().get(column).missingValue();
+        }
+        return Row.of(values);
+    }
+
+    public KeyedUpdate createUpdate(Row row, long diff) {
+        Row fullRow = resizeRow(row, definition.columns().size());
+        return new KeyedUpdate(definition.encodePrimaryKey(fullRow).getArray(), fullRow, diff);
+    }
+
+    /** Applies the changes of the transaction at {@code timestamp}. Apply thread only. */
+    public void applyChanges(List<RowChange> changes, long timestamp) {
+        ByteWriter diffList = new ByteWriter(128);
+        for (RowChange change : changes) {
+            byte[] key = change.key().getArray();
+            byte[] newValue = change.newRow() == null ? null : change.newRow().getEncoded();
+            diffList.reset();
+            if (isAdditive()) {
+                rows.add(key, timestamp, Objects.requireNonNull(newValue));
+            } else {
+                if (change.oldRow() != null) {
+                    verifyRetraction(key, change.oldRow(), timestamp);
+                    DiffList.write(diffList, change.oldRow().getEncoded(), -1);
+                }
+                if (newValue != null) {
+                    DiffList.write(diffList, newValue, 1);
+                }
+                rows.put(key, timestamp, newValue);
+            }
+            history.append(key, timestamp, diffList.toByteArray());
+        }
+        if (!derivedKeyspaces.isEmpty()) {
+            List<RowChange> fullChanges = changes.stream().map(this::padChange).toList();
+            derivedKeyspaces.forEach(derived -> derived.applyChanges(fullChanges, timestamp));
+        }
+    }
+
+    @Override
+    public void writeDeltas(List<KeyedUpdate> updates, Memtable deltas) {
+        int keyWidth = definition.primaryKey().size();
+        for (KeyedUpdate update : updates) {
+            byte[] delta = isAdditive()
+                    ? AdditiveRows.multiply(update.row(), update.diff(), keyWidth).getEncoded()
+                    : DiffList.encode(update.row().getEncoded(), update.diff());
+            deltas.put(update.primaryKey(), 0, delta);
+        }
+    }
+
+    /** Detects a stale commit where that needs no file access, which is on the rows that change most often. */
+    private void verifyRetraction(byte[] key, Row oldRow, long timestamp) {
+        Cursor version = rows.findUnsealedVersion(key);
+        if (version == null) {
+            return;
+        }
+        byte[] stored = version.copyValue();
+        Verify.verify(
+                Arrays.equals(stored, oldRow.getEncoded())
+                        || (stored != null && decodeRow(stored).equals(decodeRow(oldRow.getEncoded()))),
+                "the transaction at %s retracts a row of table %s that is not the stored row",
+                timestamp,
+                definition.name());
+    }
+
+    private RowChange padChange(RowChange change) {
+        int columnCount = definition.columns().size();
+        return new RowChange(
+                change.key(),
+                change.oldRow() == null ? null : resizeRow(change.oldRow(), columnCount),
+                change.newRow() == null ? null : resizeRow(change.newRow(), columnCount));
+    }
+
+    private void createDerivedKeyspaces(KeyspaceProvider provider) {
+        for (TableDefinition.Index index : definition.indexes()) {
+            derivedKeyspaces.add(
+                    new SecondaryIndex(index, provider.getKeyspace(index.id(), SecondaryIndex.OPTIONS, true)));
+        }
+        for (TableDefinition.LocalAccumulation local : definition.accumulations()) {
+            KeyspaceOptions options = LocalAggregate.createOptions(local.accumulation().keys().size());
+            derivedKeyspaces.add(new LocalAggregate(local, provider.getKeyspace(local.id(), options, true)));
+        }
+    }
+
+    private static KeyspaceOptions createRowOptions(TableDefinition definition) {
+        return switch (definition.kind()) {
+            case ACCUMULATION -> LocalAggregate.createOptions(definition.primaryKey().size());
+            case OUTCOMES -> new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.UNTIL_EXPIRY);
+            case BASE, UNIQUE_KEYS, SYSTEM ->
+                new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
+        };
+    }
+}
