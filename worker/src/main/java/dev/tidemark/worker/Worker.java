@@ -1,7 +1,5 @@
 package dev.tidemark.worker;
 
-import java.util.function.ToLongFunction;
-
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.commit.protocol.WorkerProtocol;
@@ -38,10 +36,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /** Hosts the partition replicas that the topology assigns to one node. Any thread may call any method. */
 public final class Worker implements ReplicaLookup, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
@@ -151,7 +151,8 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         }
         topologyFile.write(newest);
         topology = newest;
-        context.pools().setReplicaCount((int) newest.replicas().stream().filter(ids -> ids.contains(nodeId)).count());
+        context.pools().setReplicaCount((int)
+                newest.replicas().stream().filter(ids -> ids.contains(nodeId)).count());
         for (int partition = 0; partition < newest.getPartitionCount(); partition++) {
             if (!isAssigned(partition) && !supervisors.containsKey(partition)) {
                 ReplicaSupervisor.deleteData(context.directory(), partition);
@@ -178,7 +179,8 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     private List<NodeAddress> listPeers(int partition) {
         Topology current = topology;
         return current.nodes().values().stream()
-                .filter(node -> node.id() != nodeId && current.replicas().get(partition).contains(node.id()))
+                .filter(node ->
+                        node.id() != nodeId && current.replicas().get(partition).contains(node.id()))
                 .map(Topology.Node::address)
                 .toList();
     }
@@ -191,17 +193,27 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
 
     private void registerGauges(MeterRegistry meters) {
         registerSumGauge(meters, "tidemark.worker.memtable.bytes", PartitionReplica::getMemtableBytes);
-        registerSumGauge(meters, "tidemark.worker.disk.bytes", replica -> replica.getDirectory().getByteCount());
-        registerSumGauge(meters, "tidemark.worker.layers", replica -> replica.getKeyspaces().stream()
-                .mapToLong(keyspace -> keyspace.getLayers().size())
-                .sum());
-        registerSumGauge(meters, "tidemark.worker.builds", replica -> replica.getKeyspaces().stream()
-                .filter(Keyspace::isBuilding)
-                .count());
+        registerSumGauge(
+                meters,
+                "tidemark.worker.disk.bytes",
+                replica -> replica.getDirectory().getByteCount());
+        registerSumGauge(
+                meters,
+                "tidemark.worker.layers",
+                replica -> replica.getKeyspaces().stream()
+                        .mapToLong(keyspace -> keyspace.getLayers().size())
+                        .sum());
+        registerSumGauge(
+                meters,
+                "tidemark.worker.builds",
+                replica -> replica.getKeyspaces().stream()
+                        .filter(Keyspace::isBuilding)
+                        .count());
     }
 
     private void registerSumGauge(MeterRegistry meters, String name, ToLongFunction<PartitionReplica> measure) {
-        Gauge.builder(name, () -> listOpenReplicas().stream().mapToLong(measure).sum()).register(meters);
+        Gauge.builder(name, () -> listOpenReplicas().stream().mapToLong(measure).sum())
+                .register(meters);
     }
 
     private static Topology readStoredTopology(RecordFile<Topology> file) throws IOException {

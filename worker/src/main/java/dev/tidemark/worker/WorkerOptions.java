@@ -2,6 +2,7 @@ package dev.tidemark.worker;
 
 import com.google.common.base.Preconditions;
 import java.nio.file.Path;
+
 /**
  * The configuration of a worker.
  *

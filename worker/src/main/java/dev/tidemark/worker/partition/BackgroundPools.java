@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+
 /**
  * The threads and the memory limits that the replicas of one worker share. Each kind of task has its own pool, so that a
  * long merge never delays a staged commit or a checkpoint. The queues are bounded by their producers: one task per

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+
 /**
  * A checkpoint: the state of a replica at {@code timestamp}, as lists of run files. Components may only be appended.
  *
@@ -38,7 +39,8 @@ public record Manifest(
     public record LayerEntry(boolean isDelta, long minTimestamp, long maxTimestamp, List<Long> runIds) {
         static LayerEntry describeLayer(Layer layer) {
             List<Long> runIds = layer.getRuns().stream().map(Run::getId).toList();
-            return new LayerEntry(layer instanceof DeltaLayer, layer.getMinTimestamp(), layer.getMaxTimestamp(), runIds);
+            return new LayerEntry(
+                    layer instanceof DeltaLayer, layer.getMinTimestamp(), layer.getMaxTimestamp(), runIds);
         }
 
         Layer openLayer(RunDirectory directory, ValueKind kind) {
@@ -79,7 +81,8 @@ public record Manifest(
     public Set<Long> collectRunIds() {
         Set<Long> runIds = new TreeSet<>();
         keyspaces.values().forEach(keyspace -> keyspace.layers().forEach(layer -> runIds.addAll(layer.runIds())));
-        stages.forEach(stage -> stage.batches().forEach(batch -> runIds.addAll(batch.runIds().values())));
+        stages.forEach(stage ->
+                stage.batches().forEach(batch -> runIds.addAll(batch.runIds().values())));
         return runIds;
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+
 /** The stages that have chunks in this partition and are neither committed nor dropped. The apply thread changes them. */
 final class OpenStages {
     private final ReplicaTasks tasks;
@@ -53,9 +54,13 @@ final class OpenStages {
     List<CompletableFuture<Manifest.StageEntry>> captureAll() {
         List<CompletableFuture<Manifest.StageEntry>> entries = new ArrayList<>();
         for (long stageId : stages.keySet()) {
-            captureStage(stageId).forEach((tableId, batches) -> entries.add(batches.thenApply(sorted ->
-                    new Manifest.StageEntry(
-                            stageId, tableId, sorted.stream().map(Manifest.BatchEntry::describeBatch).toList()))));
+            captureStage(stageId)
+                    .forEach((tableId, batches) -> entries.add(batches.thenApply(sorted -> new Manifest.StageEntry(
+                            stageId,
+                            tableId,
+                            sorted.stream()
+                                    .map(Manifest.BatchEntry::describeBatch)
+                                    .toList()))));
         }
         return entries;
     }

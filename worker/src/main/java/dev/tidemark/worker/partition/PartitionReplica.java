@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+
 /** One copy of one partition. Methods may be called by any thread unless they name the apply thread. */
 public final class PartitionReplica implements AutoCloseable {
     private final int partition;

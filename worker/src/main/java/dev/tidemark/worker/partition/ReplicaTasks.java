@@ -8,6 +8,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+
 /**
  * Runs the background tasks of one replica, each under a pin of its directory. Corrupt data fails the replica; any other
  * failure, such as a full disk, stops the node.

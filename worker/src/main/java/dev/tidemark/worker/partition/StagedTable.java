@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+
 /**
  * The chunks of one stage for one table. They are sorted into delta runs as they arrive, so the commit only has to give
  * those runs a timestamp. Any thread may use it.
@@ -91,8 +92,10 @@ final class StagedTable {
         if (merging || closed) {
             return;
         }
-        List<DeltaBatch> inputs = DeltaBatch.selectMergeInputs(
-                batches.stream().filter(StagedTable::isSorted).map(Future::resultNow).toList());
+        List<DeltaBatch> inputs = DeltaBatch.selectMergeInputs(batches.stream()
+                .filter(StagedTable::isSorted)
+                .map(Future::resultNow)
+                .toList());
         if (!inputs.isEmpty()) {
             merging = true;
             List<DeltaTarget> targets = table.getDeltaTargets();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+
 /** The tables of a replica under its current catalog. The apply thread changes it, and any thread reads it. */
 final class TableSet {
     private final ReplicaTasks tasks;
@@ -83,7 +84,10 @@ final class TableSet {
     }
 
     private void bindTables(
-            Catalog catalog, Map<Integer, Keyspace> retained, Map<Integer, Manifest.KeyspaceEntry> stored, long timestamp) {
+            Catalog catalog,
+            Map<Integer, Keyspace> retained,
+            Map<Integer, Manifest.KeyspaceEntry> stored,
+            long timestamp) {
         Map<Integer, Keyspace> keyspaces = new HashMap<>();
         KeyspaceProvider provider = (id, options, needsBuild) -> keyspaces.computeIfAbsent(id, _ -> {
             Keyspace existing = retained.get(id);
@@ -121,7 +125,8 @@ final class TableSet {
         if (table.getKeyspace().getLayers().stream().allMatch(layer -> layer.getEntryCount() == 0)) {
             derived.getKeyspace().addBaseLayer(List.of(), timestamp);
         } else {
-            tasks.execute(tasks.pools().builds, new DerivedKeyspaceBuilder(tasks.directory(), table, derived, timestamp));
+            tasks.execute(
+                    tasks.pools().builds, new DerivedKeyspaceBuilder(tasks.directory(), table, derived, timestamp));
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.worker.table.SecondaryIndex;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Reads changes by comparing the keys of a {@link ReadPath} at two timestamps. Its cost follows the number of those keys,
  * so a catch-up of a few keys stays cheap across a commit of millions of rows. Not thread-safe.
@@ -37,7 +38,8 @@ final class DifferenceReader {
     /** Returns whether this is expected to be faster than a {@link HistoryReader}. */
     boolean isCheaperThanHistory() {
         long changeCount = table.getHistory()
-                .estimateChangeCount(before.entries().getTimestamp(), after.entries().getTimestamp());
+                .estimateChangeCount(
+                        before.entries().getTimestamp(), after.entries().getTimestamp());
         if (path.isPointLookUp()) {
             return path.ranges().size() <= changeCount;
         }
@@ -46,7 +48,10 @@ final class DifferenceReader {
         }
         long keyBudget = changeCount / CHANGES_PER_COMPARED_KEY;
         for (KeyRange range : path.ranges()) {
-            keyBudget -= 1 + after.entries().estimateKeyCount(range.lower().getArray(), range.upper().getArray());
+            keyBudget -= 1
+                    + after.entries()
+                            .estimateKeyCount(
+                                    range.lower().getArray(), range.upper().getArray());
             if (keyBudget < 0) {
                 return false;
             }
@@ -120,6 +125,7 @@ final class DifferenceReader {
 
     private Version openVersion(long timestamp) {
         return new Version(
-                path.source().getKeyspace().openSnapshot(timestamp), table.getKeyspace().openSnapshot(timestamp));
+                path.source().getKeyspace().openSnapshot(timestamp),
+                table.getKeyspace().openSnapshot(timestamp));
     }
 }

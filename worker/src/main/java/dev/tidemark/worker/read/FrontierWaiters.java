@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** The requests that arrived before their timestamp was applied. The apply thread releases them; nothing polls. */
 public final class FrontierWaiters {
     private static final int MAX_WAITER_COUNT = 65_536;

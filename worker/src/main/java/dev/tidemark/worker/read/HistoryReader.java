@@ -6,6 +6,7 @@ import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.table.ChangeHistory;
 import dev.tidemark.worker.table.StoredTable;
 import org.jspecify.annotations.Nullable;
+
 /** Reads changes from the {@link ChangeHistory} of a table, at a cost that follows their number. Not thread-safe. */
 record HistoryReader(StoredTable table, Page page, long afterTimestamp) {
     /** Continues at {@code token}, and returns the next token, or null if the partition is finished. */

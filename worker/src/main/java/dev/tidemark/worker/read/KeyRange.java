@@ -2,6 +2,7 @@ package dev.tidemark.worker.read;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.KeyCodec;
+
 /** The keys from {@code lower}, inclusive, to {@code upper}, exclusive. */
 record KeyRange(Bytes lower, Bytes upper) {
     static final KeyRange ALL = ofPrefix(Bytes.EMPTY);

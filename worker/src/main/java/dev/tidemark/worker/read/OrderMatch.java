@@ -9,6 +9,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * How the key order of a keyspace provides the first keys of a requested order.
  *
@@ -54,6 +55,7 @@ record OrderMatch(List<Integer> fixedColumns, List<SortKey> orderPrefix, long li
     private static boolean isProvided(TableDefinition table, SortKey key, int keyColumn, SortKey firstKey) {
         return key.column() == keyColumn
                 && key.descending() == firstKey.descending()
-                && (key.nullsFirst() == key.descending() || table.columns().get(keyColumn).notNull());
+                && (key.nullsFirst() == key.descending()
+                        || table.columns().get(keyColumn).notNull());
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+
 /** Selects, reduces and collects the rows of one response, and bounds its size and work. Not thread-safe. */
 final class Page {
     private static final int MAX_BYTES = 256 << 10;
@@ -92,7 +93,8 @@ final class Page {
     /** Adds a row of the stored accumulation if the read selects it. */
     void addAdditiveRow(Row row, long diff, int keyWidth) {
         if (storedSelector == null) {
-            ReadSpec.StoredAccumulation stored = Objects.requireNonNull(ReadPath.findStoredAccumulation(request.spec()));
+            ReadSpec.StoredAccumulation stored =
+                    Objects.requireNonNull(ReadPath.findStoredAccumulation(request.spec()));
             storedSelector = RowSelector.compile(stored.condition(), stored.filter());
         }
         scannedRowCount++;
@@ -133,7 +135,8 @@ final class Page {
         }
         append(resizeRow(table, row), 1, 0);
         if ((updates.size() - PRUNE_SLACK_ROWS) / 2 > top.limit()) {
-            RowOrder order = new RowOrder(RowOrder.appendColumns(top.order(), table.getDefinition().primaryKey()));
+            RowOrder order = new RowOrder(
+                    RowOrder.appendColumns(top.order(), table.getDefinition().primaryKey()));
             updates.sort(Comparator.comparing(Update::row, order));
             List<Update> discarded = updates.subList((int) top.limit(), updates.size());
             discarded.forEach(update -> byteCount -= update.row().getEncoded().length);

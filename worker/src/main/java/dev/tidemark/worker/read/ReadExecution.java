@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /** Fills the page of one request from its partitions in turn, in one or more time slices. One thread at a time. */
 final class ReadExecution {
     private final ReplicaLookup replicas;
@@ -68,7 +69,8 @@ final class ReadExecution {
         return new HistoryReader(table, page, afterTimestamp).read(token);
     }
 
-    private ReadPath selectPath(PartitionReplica replica, StoredTable table, long timestamp, @Nullable PageToken token) {
+    private ReadPath selectPath(
+            PartitionReplica replica, StoredTable table, long timestamp, @Nullable PageToken token) {
         int partitionCount = replicas.getPartitionCount();
         ReadPath path = ReadPath.select(
                 table,

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A way to find the selected rows of one partition.
  *
@@ -40,12 +41,14 @@ record ReadPath(
     static @Nullable ReadPath select(
             StoredTable table, ReadSpec spec, long timestamp, @Nullable PageToken token, Predicate<Bytes> isLocalKey) {
         List<Integer> primaryKey = table.getDefinition().primaryKey();
-        if (spec.condition() instanceof KeyCondition.Equal equal && equal.columns().equals(primaryKey)) {
+        if (spec.condition() instanceof KeyCondition.Equal equal
+                && equal.columns().equals(primaryKey)) {
             return new ReadPath(table, createPrefixRanges(equal.keys(), isLocalKey), true, true, null);
         }
         ReadPath best = null;
         for (DeltaTarget source : table.getDeltaTargets()) {
-            if (source.getKeyspace().isCompleteAt(timestamp) && (token == null || token.keyspaceId() == source.getId())) {
+            if (source.getKeyspace().isCompleteAt(timestamp)
+                    && (token == null || token.keyspaceId() == source.getId())) {
                 ReadPath candidate = createPath(table.getDefinition(), source, spec);
                 if (candidate != null && (best == null || candidate.getRank() > best.getRank())) {
                     best = candidate;
@@ -61,7 +64,8 @@ record ReadPath(
             if (stored == null || stored.accumulationId() != aggregate.getId()) {
                 return null;
             }
-            List<Integer> keyColumns = IntStream.range(0, aggregate.getKeyWidth()).boxed().toList();
+            List<Integer> keyColumns =
+                    IntStream.range(0, aggregate.getKeyWidth()).boxed().toList();
             List<KeyRange> ranges = findRanges(stored.condition(), keyColumns);
             return new ReadPath(source, ranges == null ? List.of(KeyRange.ALL) : ranges, false, ranges != null, null);
         }
@@ -92,7 +96,8 @@ record ReadPath(
     /** Returns the ranges that equal {@code condition}, or null if its columns are not a prefix of {@code keyColumns}. */
     private static @Nullable List<KeyRange> findRanges(KeyCondition condition, List<Integer> keyColumns) {
         List<Integer> columns = getColumns(condition);
-        if (columns.size() > keyColumns.size() || !keyColumns.subList(0, columns.size()).equals(columns)) {
+        if (columns.size() > keyColumns.size()
+                || !keyColumns.subList(0, columns.size()).equals(columns)) {
             return null;
         }
         return switch (condition) {

@@ -1,6 +1,7 @@
 package dev.tidemark.worker.read;
 
 import dev.tidemark.commit.protocol.WorkerProtocol;
+
 /** Ends a request with a response that sends the caller to another replica. */
 final class ReadRefusal extends RuntimeException {
     private final transient WorkerProtocol.ReadResponse response;

@@ -1,7 +1,6 @@
 package dev.tidemark.worker.read;
 
 import com.google.common.base.VerifyException;
-
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -11,9 +10,9 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Schedules reads. A first page starts on the thread that received or released it, so a small read needs no hand-off. If
@@ -78,10 +77,14 @@ public final class ReadService implements AutoCloseable {
         scanPool.close();
     }
 
-    private void startRead(WorkerProtocol.ReadRequest request, CompletableFuture<WorkerProtocol.ReadResponse> response) {
+    private void startRead(
+            WorkerProtocol.ReadRequest request, CompletableFuture<WorkerProtocol.ReadResponse> response) {
         ReadExecution execution = new ReadExecution(replicas, request);
-        boolean isFirstPage = request.partitions().stream().allMatch(cursor -> cursor.token().getLength() == 0);
-        int keyCount = request.spec().condition() instanceof KeyCondition.Equal equal ? equal.keys().size() : 0;
+        boolean isFirstPage =
+                request.partitions().stream().allMatch(cursor -> cursor.token().getLength() == 0);
+        int keyCount = request.spec().condition() instanceof KeyCondition.Equal equal
+                ? equal.keys().size()
+                : 0;
         if (isFirstPage && keyCount <= MAX_INLINE_KEY_COUNT && execution.runTimeSlice(INLINE_SLICE_NANOS)) {
             completeRead(execution, response);
             return;
@@ -90,10 +93,11 @@ public final class ReadService implements AutoCloseable {
                 && (keyCount > 0
                         || request.afterTimestamp() != null
                         || ReadPath.findStoredAccumulation(request.spec()) != null);
-        (isLookUp ? lookUpPool : scanPool).execute(() -> runGuarded(response, () -> {
-            execution.runTimeSlice(PAGE_SLICE_NANOS);
-            completeRead(execution, response);
-        }));
+        (isLookUp ? lookUpPool : scanPool)
+                .execute(() -> runGuarded(response, () -> {
+                    execution.runTimeSlice(PAGE_SLICE_NANOS);
+                    completeRead(execution, response);
+                }));
     }
 
     private void completeRead(ReadExecution execution, CompletableFuture<WorkerProtocol.ReadResponse> response) {
@@ -109,7 +113,8 @@ public final class ReadService implements AutoCloseable {
         }
     }
 
-    private void runWhenApplied(long timestamp, CompletableFuture<WorkerProtocol.ReadResponse> response, Runnable step) {
+    private void runWhenApplied(
+            long timestamp, CompletableFuture<WorkerProtocol.ReadResponse> response, Runnable step) {
         waiters.runWhenApplied(
                 timestamp,
                 () -> runGuarded(response, step),

@@ -6,6 +6,7 @@ import dev.tidemark.worker.store.CorruptDataException;
 import dev.tidemark.worker.store.RunDirectory;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 /** Guards a read of one replica against the replica closing, lagging, discarding history or being corrupt. */
 final class ReplicaAccess {
     private ReplicaAccess() {}
@@ -18,7 +19,8 @@ final class ReplicaAccess {
             long newestTimestamp,
             Function<PartitionReplica, T> reader) {
         PartitionReplica replica = replicas.findServingReplica(partition);
-        try (RunDirectory.Pin pin = replica == null ? null : replica.getDirectory().tryPin()) {
+        try (RunDirectory.Pin pin =
+                replica == null ? null : replica.getDirectory().tryPin()) {
             if (replica == null || pin == null || replica.getAppliedTimestamp() < newestTimestamp) {
                 throw createNotServing(partition);
             }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /** Reads the rows that a {@link ReadPath} finds at one timestamp into a page. Not thread-safe. */
 final class SnapshotReader {
     private final StoredTable table;
@@ -70,7 +71,8 @@ final class SnapshotReader {
             }
             return null;
         }
-        try (RangeScan scan = path.source().getKeyspace().openScan(lowerKey, remaining.upper().getArray(), timestamp)) {
+        try (RangeScan scan =
+                path.source().getKeyspace().openScan(lowerKey, remaining.upper().getArray(), timestamp)) {
             boolean isFirst = true;
             for (Cursor entry = scan.next(); entry != null; entry = scan.next()) {
                 if (!isFirst && !page.tryVisit()) {
@@ -94,7 +96,8 @@ final class SnapshotReader {
             if (!page.tryVisit()) {
                 return upperKey;
             }
-            KeyRange window = unread.intersect(new KeyRange(Bytes.wrap(snapshot.findWindowStart(upperKey)), unread.upper()));
+            KeyRange window =
+                    unread.intersect(new KeyRange(Bytes.wrap(snapshot.findWindowStart(upperKey)), unread.upper()));
             List<Bytes> keys = new ArrayList<>();
             List<byte[]> values = new ArrayList<>();
             boolean found = cursor.seek(window.lower().getArray());
@@ -125,7 +128,9 @@ final class SnapshotReader {
     }
 
     private byte[] fetchRow(byte[] key, byte[] value) {
-        return path.source() instanceof SecondaryIndex ? getIndexedRow(SecondaryIndex.getPrimaryKey(key, value)) : value;
+        return path.source() instanceof SecondaryIndex
+                ? getIndexedRow(SecondaryIndex.getPrimaryKey(key, value))
+                : value;
     }
 
     private byte[] getIndexedRow(byte[] primaryKey) {

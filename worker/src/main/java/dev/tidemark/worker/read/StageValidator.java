@@ -14,7 +14,9 @@ import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+
 /** Finds a staged insertion that would leave two rows with one primary key. Not thread-safe. */
 final class StageValidator {
     private final StoredTable table;
@@ -34,19 +36,15 @@ final class StageValidator {
 
     /** Answers {@code request}, after waiting until the chunks are sorted. The caller must hold a pin. */
     static WorkerProtocol.Rows validate(PartitionReplica replica, WorkerProtocol.ValidateStage request) {
-        for (var staged : replica.captureStage(request.stageId()).entrySet()) {
-            StoredTable table = replica.resolveTable(staged.getKey());
-            if (table == null || table.isAdditive()) {
-                continue;
-            }
-            StageValidator validator =
-                    new StageValidator(table, staged.getValue().join(), request.afterTimestamp(), request.timestamp());
-            Row duplicate = validator.findDuplicate(replica);
-            if (duplicate != null) {
-                return new WorkerProtocol.Rows(List.of(new Update(duplicate, 1)), List.of(), List.of(), 0);
-            }
-        }
-        return new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0);
+        StoredTable table = replica.resolveTable(request.tableId());
+        CompletableFuture<List<DeltaBatch>> batches =
+                replica.captureStage(request.stageId()).get(request.tableId());
+        Row duplicate = table == null || table.isAdditive() || batches == null
+                ? null
+                : new StageValidator(table, batches.join(), request.afterTimestamp(), request.timestamp())
+                        .findDuplicate(replica);
+        List<Update> updates = duplicate == null ? List.of() : List.of(new Update(duplicate, 1));
+        return new WorkerProtocol.Rows(updates, List.of(), List.of(), 0);
     }
 
     private @Nullable Row findDuplicate(PartitionReplica replica) {
@@ -99,6 +97,7 @@ final class StageValidator {
     }
 
     private DeltaLayer sumBatches(List<DeltaBatch> inputs) {
-        return new DeltaLayer(Objects.requireNonNull(DeltaBatch.collectRuns(inputs, table.getId())), ValueKind.REPLACING, 0);
+        return new DeltaLayer(
+                Objects.requireNonNull(DeltaBatch.collectRuns(inputs, table.getId())), ValueKind.REPLACING, 0);
     }
 }

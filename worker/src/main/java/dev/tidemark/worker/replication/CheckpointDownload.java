@@ -7,6 +7,7 @@ import dev.tidemark.worker.store.CorruptDataException;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -16,7 +17,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.io.OutputStream;
 
 /** Copies the checkpoint of one partition from a peer into a directory, on the calling thread. */
 record CheckpointDownload(Transport transport, int partition, Path directory, BooleanSupplier shouldStop) {
@@ -33,7 +33,9 @@ record CheckpointDownload(Transport transport, int partition, Path directory, Bo
     boolean tryCopy(NodeAddress peer, long afterTimestamp, LongConsumer startListener) throws IOException {
         try {
             var request = new CheckpointProtocol.OpenRequest(partition, afterTimestamp);
-            switch (transport.call(peer, CheckpointProtocol.OPEN, request, OPEN_TIMEOUT_MILLIS).join()) {
+            switch (transport
+                    .call(peer, CheckpointProtocol.OPEN, request, OPEN_TIMEOUT_MILLIS)
+                    .join()) {
                 case CheckpointProtocol.Refused refused ->
                     LOGGER.debug("{} has no checkpoint of partition {}: {}", peer, partition, refused.reason());
                 case CheckpointProtocol.Offered offered -> {
@@ -74,7 +76,9 @@ record CheckpointDownload(Transport transport, int partition, Path directory, Bo
                     throw new CancellationException("the replica is stopping");
                 }
                 var request = new CheckpointProtocol.ReadRun(lease, runId, offset);
-                part = transport.call(peer, CheckpointProtocol.READ, request, READ_TIMEOUT_MILLIS).join();
+                part = transport
+                        .call(peer, CheckpointProtocol.READ, request, READ_TIMEOUT_MILLIS)
+                        .join();
                 output.write(part.data().getArray());
                 offset += part.data().getLength();
             } while (offset < part.fileBytes());

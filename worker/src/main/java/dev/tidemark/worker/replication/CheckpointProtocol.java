@@ -5,6 +5,7 @@ import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.worker.partition.Manifest;
+
 /** The calls with which a worker copies the checkpoint of a partition from another worker. */
 final class CheckpointProtocol {
     static final Endpoint<OpenRequest, OpenResponse> OPEN =

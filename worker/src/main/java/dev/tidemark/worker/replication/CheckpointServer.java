@@ -1,5 +1,9 @@
 package dev.tidemark.worker.replication;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
+import com.google.common.util.concurrent.RateLimiter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.transport.Empty;
@@ -9,6 +13,7 @@ import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.read.ReplicaLookup;
 import dev.tidemark.worker.store.RunDirectory;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,13 +25,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.RemovalCause;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.util.concurrent.RateLimiter;
-import java.io.RandomAccessFile;
 
 /**
  * Sends checkpoints to other workers at a bounded rate. A lease is a directory of hard links, so the replica goes on
@@ -61,10 +59,12 @@ public final class CheckpointServer implements AutoCloseable {
         Files.createDirectories(directory);
         transport.register(CheckpointProtocol.OPEN, request -> submit(() -> openLease(request)));
         transport.register(CheckpointProtocol.READ, request -> submit(() -> readRun(request)));
-        transport.register(CheckpointProtocol.CLOSE, lease -> submit(() -> {
-            leases.invalidate(lease);
-            return Empty.INSTANCE;
-        }));
+        transport.register(
+                CheckpointProtocol.CLOSE,
+                lease -> submit(() -> {
+                    leases.invalidate(lease);
+                    return Empty.INSTANCE;
+                }));
     }
 
     /** Deletes the leases whose receivers have stopped reading. */
@@ -80,7 +80,8 @@ public final class CheckpointServer implements AutoCloseable {
 
     private CheckpointProtocol.OpenResponse openLease(CheckpointProtocol.OpenRequest request) throws IOException {
         PartitionReplica replica = replicas.findServingReplica(request.partition());
-        try (RunDirectory.Pin pin = replica == null ? null : replica.getDirectory().tryPin()) {
+        try (RunDirectory.Pin pin =
+                replica == null ? null : replica.getDirectory().tryPin()) {
             if (replica == null || pin == null) {
                 return new CheckpointProtocol.Refused("the partition is not being served");
             }
@@ -96,7 +97,8 @@ public final class CheckpointServer implements AutoCloseable {
             leases.put(lease, links);
             for (long runId : manifest.collectRunIds()) {
                 Files.createLink(
-                        RunDirectory.getFile(links, runId), RunDirectory.getFile(replica.getDirectory().getPath(), runId));
+                        RunDirectory.getFile(links, runId),
+                        RunDirectory.getFile(replica.getDirectory().getPath(), runId));
             }
             return new CheckpointProtocol.Offered(lease, manifest);
         }
@@ -107,7 +109,8 @@ public final class CheckpointServer implements AutoCloseable {
         if (links == null) {
             throw new IOException("checkpoint lease " + request.lease().id() + " has expired");
         }
-        try (RandomAccessFile file = new RandomAccessFile(RunDirectory.getFile(links, request.runId()).toFile(), "r")) {
+        try (RandomAccessFile file = new RandomAccessFile(
+                RunDirectory.getFile(links, request.runId()).toFile(), "r")) {
             byte[] data = new byte[Math.clamp(file.length() - request.offset(), 0, PART_BYTES)];
             rateLimiter.acquire(Math.max(1, data.length));
             file.seek(request.offset());
@@ -128,7 +131,8 @@ public final class CheckpointServer implements AutoCloseable {
                 executor);
     }
 
-    private static void deleteLease(CheckpointProtocol.@Nullable Lease lease, @Nullable Path links, RemovalCause cause) {
+    private static void deleteLease(
+            CheckpointProtocol.@Nullable Lease lease, @Nullable Path links, RemovalCause cause) {
         try {
             Directories.deleteRecursively(Objects.requireNonNull(links));
         } catch (IOException e) {

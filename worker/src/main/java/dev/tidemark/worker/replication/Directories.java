@@ -1,12 +1,12 @@
 package dev.tidemark.worker.replication;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.tidemark.worker.store.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 
 /** Removes and replaces the directories of replicas. */
 final class Directories {

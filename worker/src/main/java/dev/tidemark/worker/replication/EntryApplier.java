@@ -7,6 +7,7 @@ import dev.tidemark.log.LogEntry;
 import dev.tidemark.worker.partition.PartitionReplica;
 import java.util.List;
 import java.util.function.Consumer;
+
 /** Applies log entries to the replicas that lack them, and reports the topologies that they carry. */
 public record EntryApplier(Consumer<Topology> topologyListener) {
     void applyEntry(LogEntry entry, List<PartitionReplica> replicas) {

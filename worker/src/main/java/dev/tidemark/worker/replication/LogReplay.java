@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+
 /** Replays the log into one replica, on the calling thread, until it can join the {@link SharedFollower}. */
 record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
     private static final long POLL_TIMEOUT_MILLIS = 20;

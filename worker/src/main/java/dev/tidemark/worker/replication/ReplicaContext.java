@@ -7,6 +7,7 @@ import dev.tidemark.worker.partition.BackgroundPools;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
+
 /**
  * What the replicas of one worker share.
  *

@@ -1,7 +1,6 @@
 package dev.tidemark.worker.replication;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-
 import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.transport.NodeAddress;
@@ -17,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Takes one partition through its life cycle on a thread of its own: open the local checkpoint, replay the log, serve,
  * and start over from a peer's checkpoint if the data is corrupt or the log has been truncated past it.
@@ -43,7 +43,8 @@ public final class ReplicaSupervisor {
         DELETE_DATA
     }
 
-    private record Phase(PartitionStatus.State state, @Nullable PartitionReplica replica, long copiedTimestamp) {}
+    private record Phase(
+            PartitionStatus.State state, @Nullable PartitionReplica replica, long copiedTimestamp) {}
 
     /** Starts the thread. */
     public ReplicaSupervisor(int partition, ReplicaContext context) {
@@ -52,7 +53,10 @@ public final class ReplicaSupervisor {
         this.directory = context.directory().resolve(DIRECTORY_PREFIX + partition);
         this.incomingDirectory = context.directory().resolve(DIRECTORY_PREFIX + partition + ".incoming");
         this.corruptDirectory = context.directory().resolve(DIRECTORY_PREFIX + partition + ".corrupt");
-        this.thread = Thread.ofPlatform().name("worker-partition-" + partition).daemon().start(this::run);
+        this.thread = Thread.ofPlatform()
+                .name("worker-partition-" + partition)
+                .daemon()
+                .start(this::run);
     }
 
     /** Deletes what an earlier process left of {@code partition}, which no supervisor may be running. */
@@ -101,7 +105,8 @@ public final class ReplicaSupervisor {
                 try {
                     runReplica();
                 } catch (CorruptDataException e) {
-                    LOGGER.error("partition {} will be recovered from the log or a peer: {}", partition, e.getMessage());
+                    LOGGER.error(
+                            "partition {} will be recovered from the log or a peer: {}", partition, e.getMessage());
                     Directories.replaceDirectory(directory, corruptDirectory);
                 }
             }
@@ -118,7 +123,8 @@ public final class ReplicaSupervisor {
         PartitionReplica replica = PartitionReplica.open(partition, directory, context.pools());
         try (replica) {
             phase = new Phase(PartitionStatus.State.CATCHING_UP, replica, 0);
-            BooleanSupplier shouldStop = () -> stopRequest.isDone() || replica.getFailure().isDone();
+            BooleanSupplier shouldStop =
+                    () -> stopRequest.isDone() || replica.getFailure().isDone();
             LogReplay replay = new LogReplay(context.feed(), context.applier(), context.follower());
             if (replay.catchUp(replica, shouldStop) && !shouldStop.getAsBoolean()) {
                 serveReads(replica);
@@ -154,7 +160,9 @@ public final class ReplicaSupervisor {
         Collections.shuffle(peers);
         for (NodeAddress peer : peers) {
             if (download.tryCopy(
-                    peer, afterTimestamp, timestamp -> phase = new Phase(PartitionStatus.State.COPYING, null, timestamp))) {
+                    peer,
+                    afterTimestamp,
+                    timestamp -> phase = new Phase(PartitionStatus.State.COPYING, null, timestamp))) {
                 Directories.replaceDirectory(incomingDirectory, directory);
                 LOGGER.info("partition {} was copied from {}", partition, peer);
                 return true;

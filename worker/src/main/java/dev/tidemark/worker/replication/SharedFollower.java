@@ -1,7 +1,6 @@
 package dev.tidemark.worker.replication;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-
 import dev.tidemark.core.FailStop;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.LogFeed;
@@ -17,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /** The apply thread of the serving replicas. They share one cursor, so the log sends each entry to a worker once. */
 public final class SharedFollower implements AutoCloseable {
     private static final long POLL_TIMEOUT_MILLIS = 50;
@@ -24,7 +24,8 @@ public final class SharedFollower implements AutoCloseable {
     private final LogFeed feed;
     private final EntryApplier applier;
     private final FrontierWaiters waiters;
-    private final Thread thread = Thread.ofPlatform().name("worker-apply").daemon().unstarted(this::run);
+    private final Thread thread =
+            Thread.ofPlatform().name("worker-apply").daemon().unstarted(this::run);
     /** Held while entries are applied. It is fair, so that a busy apply thread cannot starve a membership change. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
@@ -93,7 +94,8 @@ public final class SharedFollower implements AutoCloseable {
     }
 
     private void followLog(List<PartitionReplica> replicas) throws InterruptedException {
-        Set<Integer> partitions = replicas.stream().map(PartitionReplica::getPartition).collect(Collectors.toSet());
+        Set<Integer> partitions =
+                replicas.stream().map(PartitionReplica::getPartition).collect(Collectors.toSet());
         try (LogFeed.Cursor cursor = feed.openCursor(getOldestTimestamp(replicas), partitions)) {
             while (!closed && members == replicas) {
                 LogFeed.Batch batch = cursor.poll(POLL_TIMEOUT_MILLIS);
@@ -134,6 +136,9 @@ public final class SharedFollower implements AutoCloseable {
     }
 
     private static long getOldestTimestamp(List<PartitionReplica> replicas) {
-        return replicas.stream().mapToLong(PartitionReplica::getAppliedTimestamp).min().orElseThrow();
+        return replicas.stream()
+                .mapToLong(PartitionReplica::getAppliedTimestamp)
+                .min()
+                .orElseThrow();
     }
 }

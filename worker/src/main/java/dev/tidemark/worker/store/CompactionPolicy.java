@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import java.util.List;
+
 /** Chooses adjacent layers to merge. It is size-tiered, so an entry is rewritten a logarithmic number of times. */
 final class CompactionPolicy {
     private static final int MIN_MERGE_WIDTH = 4;

@@ -3,6 +3,7 @@ package dev.tidemark.worker.store;
 import dev.tidemark.core.codec.ByteReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Iterates over entries in ascending order of key and then descending order of timestamp. The current entry refers to
  * buffers that the next move overwrites, so iteration allocates nothing. Not thread-safe.

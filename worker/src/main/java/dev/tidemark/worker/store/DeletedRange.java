@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import dev.tidemark.core.Bytes;
+
 /** States that no key from {@code lowerKey}, inclusive, to {@code upperKey}, exclusive, had a value at {@code timestamp}. */
 record DeletedRange(Bytes lowerKey, Bytes upperKey, long timestamp) {
     /** Returns whether this helps a scan that starts at {@code key} and reads at {@code readTimestamp}. */

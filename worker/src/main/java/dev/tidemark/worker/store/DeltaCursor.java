@@ -2,6 +2,7 @@ package dev.tidemark.worker.store;
 
 import com.google.common.base.Verify;
 import dev.tidemark.core.codec.ByteReader;
+
 /** Returns the sum of delta runs as entries with one timestamp, and omits the keys whose deltas cancel. */
 final class DeltaCursor extends Cursor {
     private final Cursor sums;

@@ -3,6 +3,7 @@ package dev.tidemark.worker.store;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The sum of delta runs, made visible at one timestamp. Creating it costs nothing; compaction later rewrites it. */
 public record DeltaLayer(List<Run> runs, ValueKind kind, long timestamp) implements Layer {
     @Override

@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import java.util.List;
+
 /** Writes delta runs: sorted, consolidated changes without timestamps. */
 public final class DeltaRuns {
     private DeltaRuns() {}

@@ -6,6 +6,7 @@ import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
+
 /** Encodes the change of one key as a sequence of values, each preceded by its diff. */
 public final class DiffList {
     private static final int MAX_HEADER_BYTES = 8;

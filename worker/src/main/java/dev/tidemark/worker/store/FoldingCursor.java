@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import org.jspecify.annotations.Nullable;
+
 /** Folds the adjacent entries of its input that have equal keys into one entry. Its timestamps are those of the first. */
 final class FoldingCursor extends Cursor {
     /** Combines the values of one key, in the order of the input. Null stands for a tombstone. */

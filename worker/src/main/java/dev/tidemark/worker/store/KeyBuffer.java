@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import java.util.Arrays;
+
 /** A reusable copy of a cursor's key, which stays valid when the cursor moves. Not thread-safe. */
 final class KeyBuffer {
     byte[] array = new byte[32];

@@ -1,11 +1,11 @@
 package dev.tidemark.worker.store;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 
 /** Operations on keys that are held in the first bytes of a reusable array. */
 final class Keys {

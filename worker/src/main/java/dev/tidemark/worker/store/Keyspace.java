@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * An ordered map from keys to timestamped values. The apply thread writes it in timestamp order, background tasks replace
  * its immutable layers, and any thread reads it. It owns the runs of its layers.
@@ -20,7 +21,7 @@ public final class Keyspace {
 
     private volatile long completeSince;
     private volatile boolean dropped;
-private volatile @Nullable DeletedRange deletedRange;
+    private volatile @Nullable DeletedRange deletedRange;
 
     /**
      * Creates a keyspace that takes ownership of {@code immutableLayers}.
@@ -31,7 +32,8 @@ private volatile @Nullable DeletedRange deletedRange;
         this.directory = directory;
         this.options = options;
         this.completeSince = completeSince;
-        this.layers = Stream.concat(Stream.of(memtable), immutableLayers.stream()).toList();
+        this.layers =
+                Stream.concat(Stream.of(memtable), immutableLayers.stream()).toList();
     }
 
     public KeyspaceOptions getOptions() {
@@ -67,8 +69,10 @@ private volatile @Nullable DeletedRange deletedRange;
     /** Starts an ascending scan of the keys from {@code lowerKey}, inclusive, to {@code upperKey}, exclusive. */
     public RangeScan openScan(byte[] lowerKey, byte[] upperKey, long timestamp) {
         boolean tracksDeletions = options.kind() instanceof ValueKind.Replacing;
-        return new RangeScan(openSnapshot(timestamp),
-                lowerKey, upperKey,
+        return new RangeScan(
+                openSnapshot(timestamp),
+                lowerKey,
+                upperKey,
                 deletedRange,
                 range -> deletedRange = tracksDeletions ? range : null);
     }
@@ -91,7 +95,10 @@ private volatile @Nullable DeletedRange deletedRange;
 
     /** Returns the heap that the writable and the sealed memtables occupy. */
     public long getMemtableBytes() {
-        return layers.stream().filter(Memtable.class::isInstance).mapToLong(Layer::getByteCount).sum();
+        return layers.stream()
+                .filter(Memtable.class::isInstance)
+                .mapToLong(Layer::getByteCount)
+                .sum();
     }
 
     /** Starts a new memtable and returns the other layers, which are all immutable. Apply thread only. */

@@ -2,6 +2,7 @@ package dev.tidemark.worker.store;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Rewrites adjacent layers as one run, without the versions that its horizon allows it to discard. */
 final class LayerMerger {
     private final RunDirectory directory;
@@ -31,7 +32,8 @@ final class LayerMerger {
     }
 
     private void writeVersions(List<Layer> inputs, boolean discardsTombstones, RunWriter writer) {
-        MergeCursor versions = new MergeCursor(inputs.stream().map(Layer::openCursor).toList());
+        MergeCursor versions =
+                new MergeCursor(inputs.stream().map(Layer::openCursor).toList());
         OlderLayerSums olderSums = options.kind() instanceof ValueKind.Additive && inputs.size() > 1
                 ? new OlderLayerSums(inputs, options.kind())
                 : null;

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The recent versions of a keyspace: an insert-only skip list in two primitive arrays, so that the garbage collector has
  * no pointers to trace. One thread writes, and any thread reads without locks.
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class Memtable implements Layer {
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int MAX_HEIGHT = 12;
-/** One node in 64 is linked at this level. */
-private static final int EARLIER_KEY_LEVEL = 3;
+    /** One node in 64 is linked at this level. */
+    private static final int EARLIER_KEY_LEVEL = 3;
 
     // A node is an index into the array of words; these are the offsets of its fields.
     private static final int KEY_PREFIX = 0;

@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import java.util.List;
+
 /** Interleaves cursors by key. For equal keys it returns all entries of an earlier input before those of a later one. */
 final class MergeCursor extends Cursor {
     private final Cursor[] inputs;

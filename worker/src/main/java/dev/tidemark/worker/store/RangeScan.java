@@ -3,6 +3,7 @@ package dev.tidemark.worker.store;
 import dev.tidemark.core.Bytes;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /**
  * An ascending scan that learns to skip tombstones. Not thread-safe.
  *

@@ -6,13 +6,13 @@ import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.nio.channels.FileChannel;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A file that holds one record between a format version and a checksum, and is replaced atomically. */
 public record RecordFile<T>(Path path, Codec<T> codec) {
@@ -26,12 +26,14 @@ public record RecordFile<T>(Path path, Codec<T> codec) {
         byte[] contents = Files.readAllBytes(path);
         int length = contents.length - Integer.BYTES;
         if (length < Integer.BYTES
-                || Checksums.compute(contents, 0, length) != ByteBuffer.wrap(contents).getInt(length)) {
+                || Checksums.compute(contents, 0, length)
+                        != ByteBuffer.wrap(contents).getInt(length)) {
             throw new CorruptDataException(path, "the checksum differs");
         }
         ByteReader reader = new ByteReader(contents, 0, length);
         int version = reader.readFixedInt();
-        Verify.verify(version == FORMAT_VERSION, "%s has format version %s; expected %s", path, version, FORMAT_VERSION);
+        Verify.verify(
+                version == FORMAT_VERSION, "%s has format version %s; expected %s", path, version, FORMAT_VERSION);
         return codec.read(reader);
     }
 

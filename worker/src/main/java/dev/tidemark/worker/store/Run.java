@@ -5,14 +5,14 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteOrder;
-import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 
 /**
@@ -65,10 +65,12 @@ public final class Run {
         checkIntegrity(indexOffset >= 0 && indexOffset <= trailerOffset, "the metadata offset is out of range");
         long checksumOffset = contents.byteSize() - Integer.BYTES;
         CRC32C checksum = new CRC32C();
-        checksum.update(contents.asSlice(indexOffset, checksumOffset - indexOffset).asByteBuffer());
+        checksum.update(
+                contents.asSlice(indexOffset, checksumOffset - indexOffset).asByteBuffer());
         checkIntegrity((int) checksum.getValue() == contents.get(INT, checksumOffset), "the metadata checksum differs");
         int version = contents.get(INT, checksumOffset - Integer.BYTES);
-        Verify.verify(version == FORMAT_VERSION, "%s has format version %s; expected %s", file, version, FORMAT_VERSION);
+        Verify.verify(
+                version == FORMAT_VERSION, "%s has format version %s; expected %s", file, version, FORMAT_VERSION);
         int summaryLength = contents.get(INT, trailerOffset + Long.BYTES);
         summary = SUMMARY_CODEC.decode(
                 contents.asSlice(trailerOffset - summaryLength, summaryLength).toArray(ValueLayout.JAVA_BYTE));
@@ -104,8 +106,6 @@ public final class Run {
     public Summary getSummary() {
         return summary;
     }
-
-    
 
     /** Reads every block, and throws {@link CorruptDataException} if one fails its checksum. */
     public void verifyBlocks() {

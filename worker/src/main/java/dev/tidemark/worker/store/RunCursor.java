@@ -1,13 +1,13 @@
 package dev.tidemark.worker.store;
 
+import dev.tidemark.core.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
 
-import dev.tidemark.core.codec.ByteReader;
 /** Decodes the entries of a {@link Run} from a verified copy of one block at a time. */
 final class RunCursor extends Cursor {
     private static final int EARLIER_BLOCK_DISTANCE = 2;
 
-private final Run run;
+    private final Run run;
     private final int blockCount;
     private int block = -1;
     private int blockLength;

@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -20,7 +21,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.DirectoryStream;
 
 /**
  * Owns the run files of one replica and decides when they may be deleted. Any thread may use it.
@@ -137,7 +137,9 @@ public final class RunDirectory implements AutoCloseable {
     }
 
     public synchronized void deleteUnpinnedRuns() throws IOException {
-        while (!closed && !retiredPins.isEmpty() && retiredPins.getFirst().holderCount.get() == 0) {
+        while (!closed
+                && !retiredPins.isEmpty()
+                && retiredPins.getFirst().holderCount.get() == 0) {
             for (Run run : retiredPins.removeFirst().protectedGarbage) {
                 runs.remove(run.getId());
                 run.unmap();

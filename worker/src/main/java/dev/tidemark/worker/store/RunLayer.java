@@ -2,6 +2,7 @@ package dev.tidemark.worker.store;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A layer whose versions are the entries of one run. */
 public record RunLayer(Run run, long minTimestamp, long maxTimestamp) implements Layer {
     @Override

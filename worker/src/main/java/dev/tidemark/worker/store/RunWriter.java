@@ -5,9 +5,9 @@ import dev.tidemark.core.codec.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 
 /** Writes the file of a {@link Run} from entries in cursor order. Not thread-safe. */
 final class RunWriter implements AutoCloseable {

@@ -1,10 +1,10 @@
 package dev.tidemark.worker.store;
 
-import java.util.Arrays;
-
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Reads a keyspace at one timestamp. The caller must hold a {@link RunDirectory.Pin}. Not thread-safe. */
 public final class Snapshot {
     private final List<Layer> layers;
@@ -21,10 +21,10 @@ public final class Snapshot {
     }
 
     public long getTimestamp() {
-return timestamp;
-}
+        return timestamp;
+    }
 
-/** Returns the value of {@code key}, or null if it has none. */
+    /** Returns the value of {@code key}, or null if it has none. */
     public byte @Nullable [] get(byte[] key) {
         return get(key, 0);
     }
@@ -38,7 +38,7 @@ return timestamp;
     }
 
     /** Returns the cursor of {@link #openCursor} without the layers that end at or before {@code afterTimestamp}. */
- Cursor openCursorAfter(long afterTimestamp) {
+    Cursor openCursorAfter(long afterTimestamp) {
         List<Cursor> cursors = new ArrayList<>(layers.size());
         for (Layer layer : layers) {
             if (layer.getMinTimestamp() <= timestamp && layer.getMaxTimestamp() > afterTimestamp) {

@@ -3,6 +3,7 @@ package dev.tidemark.worker.store;
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import org.jspecify.annotations.Nullable;
+
 /** How the values of one key in different layers, or in different delta runs, combine. */
 public sealed interface ValueKind {
     ValueKind REPLACING = new Replacing();

@@ -9,6 +9,7 @@ import dev.tidemark.worker.store.ValueKind;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The changes of a table in timestamp order, so that a catch-up costs what changed and not what is stored.
  *

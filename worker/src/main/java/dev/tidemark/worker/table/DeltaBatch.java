@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The deltas that some updates of a table cause, as one run for each target keyspace.
  *
@@ -27,7 +28,9 @@ public record DeltaBatch(long timestamp, int level, Map<Integer, Run> runs) {
         for (DeltaTarget target : targets) {
             Memtable deltas = new Memtable();
             target.writeDeltas(updates, deltas);
-            runs.put(target.getId(), DeltaRuns.writeMemtable(directory, target.getKeyspace().getOptions(), deltas));
+            runs.put(
+                    target.getId(),
+                    DeltaRuns.writeMemtable(directory, target.getKeyspace().getOptions(), deltas));
         }
         return new DeltaBatch(timestamp, 0, runs);
     }
@@ -46,7 +49,9 @@ public record DeltaBatch(long timestamp, int level, Map<Integer, Run> runs) {
         for (DeltaTarget target : targets) {
             List<Run> inputRuns = collectRuns(inputs, target.getId());
             if (inputRuns != null) {
-                runs.put(target.getId(), DeltaRuns.merge(directory, target.getKeyspace().getOptions(), inputRuns));
+                runs.put(
+                        target.getId(),
+                        DeltaRuns.merge(directory, target.getKeyspace().getOptions(), inputRuns));
             }
         }
         long timestamp = inputs.stream().mapToLong(DeltaBatch::timestamp).max().orElseThrow();

@@ -3,6 +3,7 @@ package dev.tidemark.worker.table;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Memtable;
 import java.util.List;
+
 /** A keyspace whose changes can be computed from unordered updates of its table, ahead of their commit. */
 public interface DeltaTarget {
     /** Returns the catalog id of the table, index or accumulation. */

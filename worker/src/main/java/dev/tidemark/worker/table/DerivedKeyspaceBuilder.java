@@ -7,6 +7,7 @@ import dev.tidemark.worker.store.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+
 /**
  * Computes the base layer of a new index or accumulation from a snapshot of the rows. Later changes go to newer layers in
  * the meantime, so the build needs no catch-up, and its heap use does not grow with the table.
@@ -34,7 +35,9 @@ public final class DerivedKeyspaceBuilder implements Runnable {
         List<KeyedUpdate> updates = new ArrayList<>();
         long byteCount = 0;
         Cursor cursor = rows.openCursor();
-        for (boolean found = cursor.seek(new byte[0]); found && !target.getKeyspace().isDropped(); found = cursor.next()) {
+        for (boolean found = cursor.seek(new byte[0]);
+                found && !target.getKeyspace().isDropped();
+                found = cursor.next()) {
             byte[] encoded = cursor.copyValue();
             if (encoded != null) {
                 updates.add(new KeyedUpdate(cursor.copyKey(), table.decodeRow(encoded), 1));

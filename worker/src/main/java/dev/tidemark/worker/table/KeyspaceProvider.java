@@ -2,6 +2,7 @@ package dev.tidemark.worker.table;
 
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
+
 /** Returns the existing keyspace with an id, or creates it. */
 @FunctionalInterface
 public interface KeyspaceProvider {

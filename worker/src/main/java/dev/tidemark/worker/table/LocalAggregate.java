@@ -12,6 +12,7 @@ import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Memtable;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.List;
+
 /** The additive rows of a {@link TableDefinition.LocalAccumulation} over one partition, ordered by their key columns. */
 public final class LocalAggregate implements DerivedKeyspace {
     /** Separates a key from its representation, and sorts before every value. */

@@ -14,6 +14,7 @@ import dev.tidemark.worker.store.Memtable;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.Arrays;
 import java.util.List;
+
 /**
  * An exact, versioned index. A key is the indexed columns followed by the primary key, and its value is the length of
  * that primary key. It holds no other columns, so most updates of a row do not touch it.

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /** One partition of a table under one version of its definition. Any thread may read it. */
 public final class StoredTable implements DeltaTarget {
     private final TableDefinition definition;
@@ -69,7 +70,8 @@ public final class StoredTable implements DeltaTarget {
 
     /** Returns the rows and the derived keyspaces. */
     public List<DeltaTarget> getDeltaTargets() {
-        return Stream.<DeltaTarget>concat(Stream.of(this), derivedKeyspaces.stream()).toList();
+        return Stream.<DeltaTarget>concat(Stream.of(this), derivedKeyspaces.stream())
+                .toList();
     }
 
     public boolean isAdditive() {
@@ -131,7 +133,8 @@ public final class StoredTable implements DeltaTarget {
         int keyWidth = definition.primaryKey().size();
         for (KeyedUpdate update : updates) {
             byte[] delta = isAdditive()
-                    ? AdditiveRows.multiply(update.row(), update.diff(), keyWidth).getEncoded()
+                    ? AdditiveRows.multiply(update.row(), update.diff(), keyWidth)
+                            .getEncoded()
                     : DiffList.encode(update.row().getEncoded(), update.diff());
             deltas.put(update.primaryKey(), 0, delta);
         }
@@ -166,14 +169,16 @@ public final class StoredTable implements DeltaTarget {
                     new SecondaryIndex(index, provider.getKeyspace(index.id(), SecondaryIndex.OPTIONS, true)));
         }
         for (TableDefinition.LocalAccumulation local : definition.accumulations()) {
-            KeyspaceOptions options = LocalAggregate.createOptions(local.accumulation().keys().size());
+            KeyspaceOptions options =
+                    LocalAggregate.createOptions(local.accumulation().keys().size());
             derivedKeyspaces.add(new LocalAggregate(local, provider.getKeyspace(local.id(), options, true)));
         }
     }
 
     private static KeyspaceOptions createRowOptions(TableDefinition definition) {
         return switch (definition.kind()) {
-            case ACCUMULATION -> LocalAggregate.createOptions(definition.primaryKey().size());
+            case ACCUMULATION ->
+                LocalAggregate.createOptions(definition.primaryKey().size());
             case OUTCOMES -> new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.UNTIL_EXPIRY);
             case BASE, UNIQUE_KEYS, SYSTEM ->
                 new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
