@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow;
 
+
+
 /**
  * The resource limits of dataflows.
  *
@@ -8,6 +10,7 @@ package dev.tidemark.dataflow;
  * @param maxJoinKeyCount the keys that a join tracks individually before it reads its right input differently
  * @param maxJoinRowCount the rows of one join input that stay in memory if they can also be looked up by index
  * @param topRowsSlack the rows past a LIMIT that a live dataflow reads, to absorb deletions without another read
+ * @param maxViewLagRowCount the changed rows that a read of a materialized view catches up on before it seeks another way
  * @param sortRunBytes the memory that a sort fills before it spills
  */
 public record DataflowLimits(
@@ -15,7 +18,7 @@ public record DataflowLimits(
         long maxStatementBytes,
         int maxJoinKeyCount,
         int maxJoinRowCount,
-        int topRowsSlack,
+        int topRowsSlack, long maxViewLagRowCount,
         long sortRunBytes) {
     /** The limits of this process, in proportion to its heap. */
     public static final DataflowLimits DEFAULT =
@@ -29,7 +32,7 @@ public record DataflowLimits(
                 statementBytes,
                 joinRowCount / 4,
                 joinRowCount,
-                128,
+                128, 20_000,
                 Math.min(64L << 20, heapBytes / 32));
     }
 }

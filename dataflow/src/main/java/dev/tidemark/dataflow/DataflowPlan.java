@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow;
 
+
+
 import dev.tidemark.dataflow.operator.Execution;
 import dev.tidemark.dataflow.operator.Node;
 import dev.tidemark.dataflow.operator.NodeCompiler;
@@ -47,7 +49,7 @@ public final class DataflowPlan {
 
     /**
      * Returns a dataflow that advances from {@code timestamp} without hydration. Its errors are the signed change since
-     * then. The plan must be linear, or consist of linear plans and joins.
+     * then. The plan must have no {@link Plan.Ordinal} over a table.
      */
     public Dataflow resume(Environment environment, long timestamp) {
         RunningDataflow dataflow = new RunningDataflow(root, width, new Execution(environment, true));

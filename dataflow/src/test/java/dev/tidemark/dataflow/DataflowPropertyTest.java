@@ -1,7 +1,9 @@
 package dev.tidemark.dataflow;
 
-import static dev.tidemark.dataflow.TestPlans.addUpdates;
 import static org.assertj.core.api.Assertions.assertThat;
+
+
+import static dev.tidemark.dataflow.TestPlans.addUpdates;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -94,8 +96,8 @@ class DataflowPropertyTest {
     }
 
     @Test
-    void resumedJoinsYieldTheDifferenceOfTwoEvaluations() {
-        checkSeeds(generator -> generator.generateJoinTree(2), scenario -> {
+    void resumingYieldsTheDifferenceOfTwoEvaluations() {
+        checkSeeds(generator -> generator.generatePlan(3), scenario -> {
             Result before = scenario.evaluateOnce();
             try (Dataflow resumed = scenario.compiled.resume(scenario.database, scenario.database.getTimestamp())) {
                 for (int step = 0; step < 2; step++) {

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow;
 
+
+
 import static dev.tidemark.dataflow.TestPlans.createColumn;
 import static dev.tidemark.dataflow.TestPlans.createConstant;
 
@@ -45,8 +47,7 @@ final class PlanGenerator {
                         1L << 30,
                         random.nextInt(4),
                         random.nextInt(12),
-                        random.nextInt(3),
-                        1);
+                        random.nextInt(3), 1, 1);
     }
 
     /** Commits up to {@code maxWriteCount} writes, skipping those whose old or new row {@code isProtected}. */
@@ -89,18 +90,6 @@ final class PlanGenerator {
             default ->
                 generateJoin(choose(List.of(Plan.JoinKind.values())), input, generatePlan(random.nextInt(depth)));
         };
-    }
-
-    /** Returns a plan of scans, filters, projections and joins, which can be resumed. */
-    Plan generateJoinTree(int depth) {
-        if (depth == 0) {
-            return generateScan();
-        }
-        Plan join = generateJoin(
-                choose(List.of(Plan.JoinKind.values())),
-                generateJoinTree(depth - 1),
-                generateJoinTree(random.nextInt(depth)));
-        return random.nextBoolean() ? join : generateProjection(join, 3);
     }
 
     private Plan generateValues() {

@@ -1,5 +1,8 @@
 package dev.tidemark.commit.change;
 
+
+import dev.tidemark.sql.plan.Plans;
+
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.DataflowPlan;
@@ -25,7 +28,7 @@ public final class ExecutablePlan {
         this.plan = plan;
         dataflow = DataflowPlan.compile(plan.source(), catalog);
         targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
-        readsTables = containsScan(plan.source());
+        readsTables = Plans.readsTables(plan.source());
     }
 
     public static ExecutablePlan compile(StatementPlan plan, Catalog catalog) {
@@ -80,20 +83,5 @@ public final class ExecutablePlan {
 
     List<TableDefinition.UniqueConstraint> getUniqueConstraints() {
         return targetTable == null ? List.of() : targetTable.uniqueConstraints();
-    }
-
-    private static boolean containsScan(Plan plan) {
-        return switch (plan) {
-            case Plan.Scan _ -> true;
-            case Plan.Values _, Plan.Input _, Plan.SystemScan _ -> false;
-            case Plan.Filter filter -> containsScan(filter.input());
-            case Plan.Project project -> containsScan(project.input());
-            case Plan.FlatMap flatMap -> containsScan(flatMap.input());
-            case Plan.Aggregate aggregate -> containsScan(aggregate.input());
-            case Plan.TopK topK -> containsScan(topK.input());
-            case Plan.Ordinal ordinal -> containsScan(ordinal.input());
-            case Plan.Join join -> containsScan(join.left()) || containsScan(join.right());
-            case Plan.Union union -> union.inputs().stream().anyMatch(ExecutablePlan::containsScan);
-        };
     }
 }

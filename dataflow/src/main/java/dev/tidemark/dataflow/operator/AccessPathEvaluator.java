@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import com.google.common.collect.Lists;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -52,6 +54,10 @@ final class AccessPathEvaluator {
             case KeyCondition.Equal equal -> equal.keys().isEmpty();
             case KeyCondition.Range range -> range.lower().compareTo(range.upper()) >= 0;
         };
+    }
+
+    static List<Integer> getColumns(AccessPath path) {
+        return path instanceof AccessPath.Range range ? range.columns() : getEqualityColumns(path);
     }
 
     /** Returns the columns that the path restricts to lists of values. */

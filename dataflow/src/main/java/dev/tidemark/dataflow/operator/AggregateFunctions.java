@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;

@@ -1,5 +1,8 @@
 package dev.tidemark.dataflow.operator;
 
+
+import dev.tidemark.sql.expression.Expressions;
+
 import com.google.common.base.Verify;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -115,7 +118,7 @@ final class AggregateGroup {
 
     private boolean isKeyKnown(int index) {
         return key.get(index) != null
-                || LinearPlan.findColumn(shape.layout().keys().get(index)) >= 0;
+                || Expressions.findColumn(shape.layout().keys().get(index)) >= 0;
     }
 
     private @Nullable Object computeValue(AggregateLayout.Output output) {

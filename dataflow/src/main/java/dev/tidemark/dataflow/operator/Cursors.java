@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;

@@ -1,5 +1,9 @@
 package dev.tidemark.dataflow.operator;
 
+
+import dev.tidemark.dataflow.source.DataSource;
+import java.util.ArrayList;
+
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
@@ -22,16 +26,18 @@ public final class Execution implements AutoCloseable {
 
     private final Environment environment;
     private final StatementContext context;
-    private final boolean live;
+    private final DataSource source;
+ private final boolean live;
     private final @Nullable Execution parent;
     private long reservedBytes;
     private long pooledBytes;
 
     public Execution(Environment environment, boolean live) {
-        this(environment, live, null);
+        this(environment, environment.getSource(), live, null);
     }
 
-    private Execution(Environment environment, boolean live, @Nullable Execution parent) {
+    private Execution(Environment environment, DataSource source, boolean live, @Nullable Execution parent) {
+ this.source = source;
         this.environment = environment;
         this.context = environment.getContext();
         this.live = live;
@@ -40,7 +46,33 @@ public final class Execution implements AutoCloseable {
 
     /** Returns an execution whose memory counts toward this one until it is closed. */
     Execution createChild(boolean childLive) {
-        return new Execution(environment, childLive, this);
+        return createChild(childLive, source);
+    }
+
+    Execution createChild(boolean childLive, DataSource childSource) {
+        return new Execution(environment, childSource, childLive, this);
+    }
+
+    DataSource getSource() {
+        return source;
+    }
+
+    /** Performs a look-up: loads {@code keys} from a new operator, which keeps no state after the cursor is closed. */
+    UpdateCursor evaluateOnce(Node node, @Nullable List<Row> keys, long timestamp) {
+        Execution lookup = createChild(false);
+        return Cursors.withCloseAction(node.start(lookup).load(keys, timestamp), lookup::close);
+    }
+
+    /** Drains {@code updates} within the memory limits, and returns their net effect with retractions first. */
+    List<Update> consolidate(UpdateCursor updates) {
+        List<Update> buffered = new ArrayList<>();
+        try (Execution buffer = createChild(false)) {
+            updates.drain(update -> {
+                buffer.reserve(estimateBytes(update.row()));
+                buffered.add(update);
+            });
+            return Cursors.consolidate(buffered);
+        }
     }
 
     Environment getEnvironment() {

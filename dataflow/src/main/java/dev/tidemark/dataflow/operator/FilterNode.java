@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.UpdateCursor;

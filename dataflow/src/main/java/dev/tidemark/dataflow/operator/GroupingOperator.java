@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import com.google.common.collect.Iterators;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.KeyCodec;
@@ -16,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param keyPositions the positions among the join's keys of the node's key columns; empty if it can only load all rows
  * @param indexed whether a look-up costs only what it returns, so that look-ups can replace state
  * @param resumable whether the input's changes can be computed without loading it
+ * @param streaming whether loading all rows yields the first without computing the others
  */
-record JoinInput(Node node, List<Integer> keyPositions, boolean indexed, boolean resumable) {
+record JoinInput(Node node, List<Integer> keyPositions, boolean indexed, boolean resumable, boolean streaming) {
     /**
      * Returns, at {@code timestamp}, at least the rows that can match {@code probes}, which are rows of the join input
      * with {@code probeKeys}. It keeps no state after the cursor is closed.
@@ -31,8 +34,7 @@ record JoinInput(Node node, List<Integer> keyPositions, boolean indexed, boolean
     }
 
     UpdateCursor evaluate(@Nullable List<Row> keys, long timestamp, Execution execution) {
-        Execution lookup = execution.createChild(false);
-        return Cursors.withCloseAction(node.start(lookup).load(keys, timestamp), lookup::close);
+        return execution.evaluateOnce(node, keys, timestamp);
     }
 
     /** Returns the load keys of {@code probes} that {@code knownKeys} lacks, and adds them to it. */

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -53,6 +55,9 @@ final class JoinRightState {
     private Set<Bytes> loadedKeys = new HashSet<>();
     private boolean loadedAll;
 
+    /** The timestamp of the rows in {@link #index}, for an input that can only be looked up whole. */
+    private long cachedTimestamp = Long.MIN_VALUE;
+
     JoinRightState(JoinInput input, JoinMatcher matcher, Execution execution) {
         this.input = input;
         this.matcher = matcher;
@@ -93,6 +98,15 @@ final class JoinRightState {
     }
 
     private Request lookUpRows(List<Row> probes, JoinKeys probeKeys, long timestamp) {
+        if (input.keyPositions().isEmpty()) {
+            if (cachedTimestamp != timestamp) {
+                index.close();
+                index = matcher.createRightIndex(operatorExecution);
+                input.evaluate(null, timestamp, execution).drain(index::add);
+                cachedTimestamp = timestamp;
+            }
+            return new Request(Cursors.EMPTY, index, false);
+        }
         return new Request(
                 input.lookUpRows(probes, probeKeys, timestamp, execution), matcher.createRightIndex(execution), true);
     }
@@ -121,8 +135,7 @@ final class JoinRightState {
 
     /** Stops tracking single keys. No request may be open. */
     void changeStrategy(long timestamp) {
-        boolean mayBeSmall = input.resumable()
-                && index.getEntryCount() <= execution.getLimits().maxJoinRowCount();
+        boolean mayBeSmall = input.streaming() && index.getEntryCount() <= execution.getLimits().maxJoinRowCount();
         if (!(mayBeSmall && tryLoadAll(timestamp))) {
             switchToLookups();
         }

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;

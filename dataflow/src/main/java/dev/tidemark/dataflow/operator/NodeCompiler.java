@@ -1,5 +1,10 @@
 package dev.tidemark.dataflow.operator;
 
+
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.view.ViewFragment;
+
 import com.google.common.base.Suppliers;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.source.RowOrder;
@@ -30,6 +35,10 @@ public final class NodeCompiler {
         return compile(plan, List.of(), false);
     }
 
+    Node compile(Plan plan, List<Integer> keyColumns) {
+        return compile(plan, keyColumns, false);
+    }
+
     /**
      * Compiles {@code plan} for loading by {@code keyColumns}, a result of {@link PlanAnalysis#findKeyColumns}.
      *
@@ -47,7 +56,7 @@ public final class NodeCompiler {
             case Plan.Input _ ->
                 new ConstantNode(execution -> execution.getEnvironment().openInput());
             case Plan.SystemScan scan -> ConstantNode.compileSystemScan(scan);
-            case Plan.Scan scan -> compileScan(scan, keyColumns, access -> new ScanNode(access, null));
+            case Plan.Scan scan -> compileScan(scan, keyColumns, ScanNode::createForRows);
             case Plan.Filter filter ->
                 new FilterNode(
                         compileInput(plan, keyColumns, constant),
@@ -69,18 +78,32 @@ public final class NodeCompiler {
                         .map(input -> compile(input, keyColumns, constant))
                         .toList());
             case Plan.Join join -> compileJoin(join, keyColumns, constant);
-            case Plan.Aggregate aggregate -> compileAggregate(aggregate, keyColumns, constant);
-            case Plan.TopK topK -> compileTopK(topK, keyColumns, constant);
+            case Plan.Aggregate aggregate -> makeResumable(plan, compileAggregate(aggregate, keyColumns, constant));
+            case Plan.TopK topK -> makeResumable(plan, compileTopK(topK, keyColumns, constant));
+            case Plan.ViewScan scan -> {
+                ViewFragment fragment = catalog.getFragment(scan.fragmentId());
+                Node node = new ViewScanCompiler(this, analysis, scan, fragment).compile(keyColumns);
+                yield fragment.layout() == null ? node : makeResumable(plan, node);
+            }
         };
     }
 
+    private Node makeResumable(Plan grouping, Node stateful) {
+        return new ResumableGroupsNode(stateful, Suppliers.memoize(() -> {
+            List<Integer> keyColumns = analysis.findKeyColumns(grouping, PlanAnalysis.listColumns(grouping), false);
+            List<Integer> inputColumns = mapToInput(grouping, keyColumns);
+            return new ResumableGroupsNode.Lookup(
+                    compile(Plans.getInputs(grouping).getFirst()), compile(grouping, keyColumns), inputColumns);
+        }));
+    }
+
     private Node compileInput(Plan plan, List<Integer> keyColumns, boolean constant) {
-        return compile(PlanAnalysis.getInputs(plan).getFirst(), mapToInput(plan, keyColumns), constant);
+        return compile(Plans.getInputs(plan).getFirst(), mapToInput(plan, keyColumns), constant);
     }
 
     private static List<Integer> mapToInput(Plan plan, List<Integer> keyColumns) {
         return keyColumns.stream()
-                .map(column -> PlanAnalysis.findInputColumn(plan, column))
+                .map(column -> Plans.findInputColumn(plan, column))
                 .toList();
     }
 
@@ -117,7 +140,7 @@ public final class NodeCompiler {
                 compile(plan, keyColumns, constant),
                 keyColumns.stream().map(joinColumns::indexOf).toList(),
                 indexed,
-                indexed && analysis.isResumable(plan));
+                indexed && analysis.isResumable(plan), PlanAnalysis.isStreaming(plan));
     }
 
     private Node compileAggregate(Plan.Aggregate aggregate, List<Integer> keyColumns, boolean constant) {
@@ -133,9 +156,9 @@ public final class NodeCompiler {
             List<Expression> keys = input.substituteAll(layout.keys());
             List<Integer> scanColumns = keyColumns.stream()
                     .map(keys::get)
-                    .map(LinearPlan::findColumn)
+                    .map(Expressions::findColumn)
                     .toList();
-            additiveRows = new ScanNode(
+            additiveRows = ScanNode.createForAccumulation(
                     new TableAccess(catalog.getTable(scan.tableId()), scan.access(), filter, scanColumns),
                     new Accumulation(filter, keys, input.substituteAll(layout.sums())));
             layout = new AggregateLayout(layout.groupWidth(), keys, layout.sums(), layout.outputs());
@@ -171,7 +194,7 @@ public final class NodeCompiler {
                 width,
                 topK.groupColumns(),
                 RowOrder.appendColumns(
-                        topK.order(), IntStream.range(0, width).boxed().toList()),
+                        topK.order(), PlanAnalysis.listColumns(topK)),
                 window,
                 ungrouped && topK.order().isEmpty(),
                 false);

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -49,17 +51,8 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
         @Override
         public UpdateCursor advance(long afterTimestamp, long timestamp) {
             UpdateCursor changes = source.advance(afterTimestamp, timestamp);
-            return Cursors.defer(changes, () -> {
-                List<Update> updates = new ArrayList<>();
-                try (Execution buffer = execution.createChild(false)) {
-                    changes.drain(update -> {
-                        buffer.reserve(Execution.estimateBytes(update.row()));
-                        updates.add(update);
-                    });
-                    return execution.mapUpdates(UpdateCursor.of(Cursors.consolidate(updates)), this::numberRows);
-                }
-            });
-        }
+            return Cursors.defer(changes, () -> execution.mapUpdates(UpdateCursor.of(execution.consolidate(changes)), this::numberRows));
+}
 
         private void numberRows(Update update, List<Update> output) {
             Row row = update.row();

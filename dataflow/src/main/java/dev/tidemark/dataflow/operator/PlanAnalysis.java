@@ -1,5 +1,12 @@
 package dev.tidemark.dataflow.operator;
 
+
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.view.ViewFragment;
+import java.util.stream.IntStream;
+
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.plan.AccessPath;
@@ -17,47 +24,29 @@ public final class PlanAnalysis {
         this.catalog = catalog;
     }
 
-    static List<Plan> getInputs(Plan plan) {
-        return switch (plan) {
-            case Plan.Values _, Plan.Input _, Plan.Scan _, Plan.SystemScan _ -> List.of();
-            case Plan.Filter filter -> List.of(filter.input());
-            case Plan.Project project -> List.of(project.input());
-            case Plan.FlatMap flatMap -> List.of(flatMap.input());
-            case Plan.Join join -> List.of(join.left(), join.right());
-            case Plan.Aggregate aggregate -> List.of(aggregate.input());
-            case Plan.TopK topK -> List.of(topK.input());
-            case Plan.Union union -> union.inputs();
-            case Plan.Ordinal ordinal -> List.of(ordinal.input());
-        };
-    }
-
-    private static boolean containsNode(Plan plan, Predicate<Plan> predicate) {
-        return predicate.test(plan) || getInputs(plan).stream().anyMatch(input -> containsNode(input, predicate));
-    }
-
     /** Returns whether {@code plan} reads no stored table. */
     static boolean isConstant(Plan plan) {
-        return !containsNode(plan, Plan.Scan.class::isInstance);
+        return !Plans.readsTables(plan);
     }
 
     /** Returns whether each output row is a function of at most one stored row. */
     public static boolean isLinear(Plan plan) {
         return switch (plan) {
             case Plan.Scan _, Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Union _ ->
-                getInputs(plan).stream().allMatch(PlanAnalysis::isLinear);
+                Plans.getInputs(plan).stream().allMatch(PlanAnalysis::isLinear);
             default -> isConstant(plan);
         };
     }
 
     /** Returns whether every scan of {@code plan} selects rows by equality, so that it is cheap to evaluate whole. */
     static boolean isSelective(Plan plan) {
-        return !containsNode(
+        return !Plans.containsNode(
                 plan, node -> node instanceof Plan.Scan scan && !(scan.access() instanceof AccessPath.Equal));
     }
 
     /** Returns whether two evaluations at one timestamp yield the same rows. */
     private static boolean isRepeatable(Plan plan) {
-        return !containsNode(plan, node -> switch (node) {
+        return !Plans.containsNode(plan, node -> switch (node) {
             case Plan.Ordinal _, Plan.Input _, Plan.SystemScan _ -> true;
             case Plan.TopK topK -> topK.order().isEmpty() && topK.groupColumns().isEmpty();
             default -> false;
@@ -69,15 +58,38 @@ public final class PlanAnalysis {
         return isLinear(plan)
                 || switch (plan) {
                     case Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Union _ ->
-                        getInputs(plan).stream().allMatch(this::isResumable);
-                    case Plan.Join join ->
-                        join.kind() != Plan.JoinKind.FULL
+                        Plans.getInputs(plan).stream().allMatch(this::isResumable);
+                    case Plan.Aggregate _, Plan.TopK _, Plan.ViewScan _ ->
+                        isIndexed(plan, listColumns(plan)) && isResumable(Plans.getInputs(plan).getFirst());
+                    case Plan.Join join -> join.kind() != Plan.JoinKind.FULL
                                 && isIndexed(join.left(), listKeyColumns(join, true))
                                 && isIndexed(join.right(), listKeyColumns(join, false))
                                 && isResumable(join.left())
                                 && isResumable(join.right());
                     default -> false;
                 };
+    }
+
+    /** Returns whether {@code plan} has no operator that consumes its whole input before it outputs a row. */
+    static boolean isStreaming(Plan plan) {
+        return !Plans.containsNode(plan, node -> node instanceof Plan.Aggregate || node instanceof Plan.TopK || node instanceof Plan.ViewScan);
+    }
+
+    /** Returns whether evaluating all of {@code plan} starts from index equalities and scans no table. */
+    boolean isIndexedEvaluation(Plan plan) {
+        return switch (plan) {
+            case Plan.Scan scan -> scan.access() instanceof AccessPath.Equal;
+            case Plan.ViewScan scan -> scan.access() instanceof AccessPath.Equal;
+            case Plan.Join join ->
+                isIndexedEvaluation(join.left())
+                        && (isIndexedEvaluation(join.right())
+                                || (join.kind() != Plan.JoinKind.FULL && isIndexed(join.right(), listKeyColumns(join, false))));
+            default -> Plans.getInputs(plan).stream().allMatch(this::isIndexedEvaluation);
+        };
+    }
+
+    static List<Integer> listColumns(Plan plan) {
+        return IntStream.range(0, plan.types().size()).boxed().toList();
     }
 
     static List<Integer> listKeyColumns(Plan.Join join, boolean leftSide) {
@@ -105,27 +117,13 @@ public final class PlanAnalysis {
             case Plan.Scan scan -> findScanKeyColumns(scan, candidates);
             case Plan.Union union -> findUnionKeyColumns(union, candidates, indexesEveryTable);
             case Plan.Join join -> findJoinKeyColumns(join, candidates, indexesEveryTable);
-            case Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Aggregate _, Plan.TopK _ ->
+            case Plan.ViewScan scan when isLocalAggregate(scan) -> findStoredKeyColumns(scan, candidates);
+            case Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Aggregate _, Plan.TopK _, Plan.ViewScan _ ->
                 findMappedKeyColumns(
-                        getInputs(plan).getFirst(),
+                        Plans.getInputs(plan).getFirst(),
                         candidates,
-                        column -> findInputColumn(plan, column),
+                        column -> Plans.findInputColumn(plan, column),
                         indexesEveryTable);
-        };
-    }
-
-    /** Returns the input column such that selecting on it is the same as selecting on the output {@code column}, or -1. */
-    static int findInputColumn(Plan plan, int column) {
-        return switch (plan) {
-            case Plan.Project project ->
-                LinearPlan.findColumn(project.expressions().get(column));
-            case Plan.FlatMap flatMap -> column < flatMap.input().types().size() ? column : -1;
-            case Plan.Aggregate aggregate ->
-                column < aggregate.keys().size()
-                        ? LinearPlan.findColumn(aggregate.keys().get(column))
-                        : -1;
-            case Plan.TopK topK -> topK.groupColumns().contains(column) ? column : -1;
-            default -> column;
         };
     }
 
@@ -147,6 +145,21 @@ public final class PlanAnalysis {
                         .filter(candidates::contains)
                         .distinct()
                         .toList();
+    }
+
+    private boolean isLocalAggregate(Plan.ViewScan scan) {
+        ViewFragment fragment = catalog.getFragment(scan.fragmentId());
+        return fragment.local() && fragment.layout() != null;
+    }
+
+    /** The keys must be columns of the base table, because each read also names its rows in that table. */
+    private List<Integer> findStoredKeyColumns(Plan.ViewScan scan, List<Integer> candidates) {
+        ViewFragment fragment = catalog.getFragment(scan.fragmentId());
+        List<Expression> keys = LinearPlan.collapse(fragment.rows()).outputs();
+        List<Integer> prefix = TableAccess.findIndexPrefix(fragment.table(), scan.access(), candidates);
+        return prefix.stream().allMatch(column -> Expressions.findColumn(keys.get(column)) >= 0)
+                ? prefix.stream().filter(candidates::contains).toList()
+                : List.of();
     }
 
     private List<Integer> findUnionKeyColumns(Plan.Union union, List<Integer> candidates, boolean indexesEveryTable) {

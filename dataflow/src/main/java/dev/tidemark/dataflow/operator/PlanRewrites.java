@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
@@ -60,7 +62,7 @@ final class PlanRewrites {
         LinearPlan input = LinearPlan.collapse(topK.input());
         List<SortKey> order = topK.order().stream()
                 .map(key -> new SortKey(
-                        LinearPlan.findColumn(input.outputs().get(key.column())), key.descending(), key.nullsFirst()))
+                        Expressions.findColumn(input.outputs().get(key.column())), key.descending(), key.nullsFirst()))
                 .toList();
         if (!(input.source() instanceof Plan.Scan) || order.stream().anyMatch(key -> key.column() < 0)) {
             return null;
@@ -100,7 +102,7 @@ final class PlanRewrites {
     private static boolean isColumnExtreme(AggregateCall call, LinearPlan input) {
         return (call.function().equals("min") || call.function().equals("max"))
                 && call.filter() == null
-                && LinearPlan.findColumn(input.substituteAll(call.arguments()).getFirst()) >= 0;
+                && Expressions.findColumn(input.substituteAll(call.arguments()).getFirst()) >= 0;
     }
 
     private static Plan createExtremePlan(AggregateCall call, LinearPlan input) {
@@ -111,7 +113,7 @@ final class PlanRewrites {
                                 new Expression.IsNull(call.arguments().getFirst())))
                         .getFilteredSource(),
                 List.of(),
-                List.of(new SortKey(LinearPlan.findColumn(arguments.getFirst()), greatest, greatest)),
+                List.of(new SortKey(Expressions.findColumn(arguments.getFirst()), greatest, greatest)),
                 new Expression.Constant(1L, SqlType.INT8),
                 null);
         return new Plan.Aggregate(

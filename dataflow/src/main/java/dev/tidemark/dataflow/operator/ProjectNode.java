@@ -1,5 +1,8 @@
 package dev.tidemark.dataflow.operator;
 
+
+import dev.tidemark.sql.expression.Expressions;
+
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
@@ -23,7 +26,7 @@ final class ProjectNode extends LinearNode {
         super(input);
         this.projection = ExpressionCompiler.compile(new Expression.Tuple(expressions, SqlType.RECORD));
         this.sourceColumns =
-                expressions.stream().mapToInt(LinearPlan::findColumn).toArray();
+                expressions.stream().mapToInt(Expressions::findColumn).toArray();
         this.inputWidth = inputWidth;
     }
 

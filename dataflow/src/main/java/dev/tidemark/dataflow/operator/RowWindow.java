@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import com.google.common.math.LongMath;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;

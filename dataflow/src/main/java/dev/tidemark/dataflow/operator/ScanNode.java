@@ -1,8 +1,9 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.Accumulator;
-import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -13,18 +14,38 @@ import dev.tidemark.sql.plan.Accumulation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-
 /**
- * Reads a stored table. Without an accumulation, the caller evaluates the scan's filter again, because replicas skip it
- * for primary keys and pass the rows for which it fails.
+ * Reads a stored table. Unless the replicas accumulate the rows, the caller evaluates the scan's filter again, because
+ * replicas skip it for primary keys and pass the rows for which it fails.
  *
- * @param accumulation reduces the rows to additive rows on the replicas
+ * @param specs creates the read of the rows that satisfy a condition of {@code access}
  */
-record ScanNode(TableAccess access, @Nullable Accumulation accumulation) implements Node {
+record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, ReadSpec> specs) implements Node {
     /** With more keys than this, filtering the table's changes locally is cheaper than sending the keys again. */
     private static final int MAX_RESENT_KEY_COUNT = 1024;
+
+    static ScanNode createForRows(TableAccess access) {
+        return new ScanNode(access, access::createSpec);
+    }
+
+    /** Returns a scan whose rows the replicas reduce to additive rows. */
+    static ScanNode createForAccumulation(TableAccess access, Accumulation accumulation) {
+        return new ScanNode(access, (condition, context) -> {
+            Accumulation bound = bindAccumulation(accumulation, context);
+            return new ReadSpec(access.getTable().id(), condition, bound.filter(), new ReadSpec.Accumulate(bound, null));
+        });
+    }
+
+    static Accumulation bindAccumulation(Accumulation unbound, StatementContext context) {
+        UnaryOperator<Expression> bind = expression -> Expressions.bindContext(expression, context);
+        return new Accumulation(
+                unbound.filter() == null ? null : bind.apply(unbound.filter()),
+                unbound.keys().stream().map(bind).toList(),
+                unbound.sums().stream().map(bind).toList());
+    }
 
     @Override
     public Operator start(Execution execution) {
@@ -35,27 +56,8 @@ record ScanNode(TableAccess access, @Nullable Accumulation accumulation) impleme
     public void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
         KeyCondition condition = access.evaluateAccessPath(context);
         if (!(condition instanceof KeyCondition.All) && !AccessPathEvaluator.isEmpty(condition)) {
-            reads.add(createSpec(condition, context));
+            reads.add(specs.apply(condition, context));
         }
-    }
-
-    private ReadSpec createSpec(KeyCondition condition, StatementContext context) {
-        ReadSpec spec = access.createSpec(condition, context);
-        return accumulation == null
-                ? spec
-                : new ReadSpec(
-                        spec.tableId(),
-                        condition,
-                        spec.filter(),
-                        new ReadSpec.Accumulate(bindAccumulation(accumulation, context), null));
-    }
-
-    private static Accumulation bindAccumulation(Accumulation unbound, StatementContext context) {
-        UnaryOperator<Expression> bind = expression -> Expressions.bindContext(expression, context);
-        return new Accumulation(
-                unbound.filter() == null ? null : bind.apply(unbound.filter()),
-                unbound.keys().stream().map(bind).toList(),
-                unbound.sums().stream().map(bind).toList());
     }
 
     private final class ScanOperator implements Operator {
@@ -74,9 +76,7 @@ record ScanNode(TableAccess access, @Nullable Accumulation accumulation) impleme
         @Override
         public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
             ReadSpec spec = keys == null ? trackAllRows() : trackKeys(keys);
-            return AccessPathEvaluator.isEmpty(spec.condition())
-                    ? Cursors.EMPTY
-                    : getSource().read(spec, timestamp);
+            return AccessPathEvaluator.isEmpty(spec.condition()) ? Cursors.EMPTY : execution.getSource().read(spec, timestamp);
         }
 
         @Override
@@ -89,18 +89,18 @@ record ScanNode(TableAccess access, @Nullable Accumulation accumulation) impleme
             ReadSpec spec = completeSpec;
             if (trackedKeys != null) {
                 if (trackedKeys.keys().size() > MAX_RESENT_KEY_COUNT) {
-                    return filterChangesLocally(trackedKeys, afterTimestamp, timestamp);
+                    return filterChangesLocally(specs.apply(trackedKeys, execution.getContext()), afterTimestamp, timestamp);
                 }
-                KeyCondition keys = new KeyCondition.Equal(trackedKeys.columns(), Set.copyOf(trackedKeys.keys()));
-                spec = createSpec(keys, execution.getContext());
+                spec = specs.apply(
+                        new KeyCondition.Equal(trackedKeys.columns(), Set.copyOf(trackedKeys.keys())), execution.getContext());
             }
             return spec == null || AccessPathEvaluator.isEmpty(spec.condition())
                     ? Cursors.EMPTY
-                    : getSource().readChanges(spec, afterTimestamp, timestamp);
+                    : execution.getSource().readChanges(spec, afterTimestamp, timestamp);
         }
 
         private ReadSpec trackAllRows() {
-            completeSpec = createSpec(access.evaluateAccessPath(execution.getContext()), execution.getContext());
+            completeSpec = specs.apply(access.evaluateAccessPath(execution.getContext()), execution.getContext());
             return completeSpec;
         }
 
@@ -112,24 +112,20 @@ record ScanNode(TableAccess access, @Nullable Accumulation accumulation) impleme
                 }
                 trackedKeys.keys().addAll(lookup.keys());
             }
-            return createSpec(lookup, execution.getContext());
+            return specs.apply(lookup, execution.getContext());
         }
 
-        private UpdateCursor filterChangesLocally(KeyCondition keys, long afterTimestamp, long timestamp) {
-            ReadSpec spec = access.createSpec(KeyCondition.ALL, execution.getContext());
-            UpdateCursor changes =
-                    execution.mapUpdates(getSource().readChanges(spec, afterTimestamp, timestamp), (update, output) -> {
-                        if (keys.matches(update.row())) {
+        private UpdateCursor filterChangesLocally(ReadSpec spec, long afterTimestamp, long timestamp) {
+            ReadSpec allKeys = new ReadSpec(spec.tableId(), KeyCondition.ALL, spec.filter(), null);
+            UpdateCursor changes = execution.mapUpdates(
+                    execution.getSource().readChanges(allKeys, afterTimestamp, timestamp), (update, output) -> {
+                        if (spec.condition().matches(update.row())) {
                             output.add(update);
                         }
                     });
-            return accumulation == null
-                    ? changes
-                    : new Accumulator(bindAccumulation(accumulation, execution.getContext())).accumulate(changes);
-        }
-
-        private DataSource getSource() {
-            return execution.getEnvironment().getSource();
+            return spec.reduction() instanceof ReadSpec.Accumulate reduction
+                    ? new Accumulator(reduction.accumulation()).accumulate(changes)
+                    : changes;
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import com.google.common.base.Verify;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+
+
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -26,7 +28,7 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
     @Override
     public Operator start(Execution execution) {
         long limit = window.evaluate(execution.getContext()).end();
-        return limit > MAX_LIMIT ? new ScanNode(access, null).start(execution) : new TopRowsOperator(execution, limit);
+        return limit > MAX_LIMIT ? ScanNode.createForRows(access).start(execution) : new TopRowsOperator(execution, limit);
     }
 
     private final class TopRowsOperator implements Operator {
@@ -40,7 +42,7 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
 
         TopRowsOperator(Execution execution, long limit) {
             this.execution = execution;
-            this.source = execution.getEnvironment().getSource();
+            this.source = execution.getSource();
             this.selection =
                     access.createSpec(access.evaluateAccessPath(execution.getContext()), execution.getContext());
             this.limit = limit;

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.source;
 
+
+
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -89,6 +91,12 @@ public final class Accumulator {
         for (int index = 0; index < sumValues.length; index++) {
             group[index + 1].add(sumValues[index], diff);
         }
+    }
+
+    /** Counts an error that occurred before the accumulation, in the group whose keys are all NULL. */
+    public void addUngroupedError(SqlError error, long diff) {
+        Arrays.fill(keyValues, null);
+        getGroup()[0].addError(summarizeError(error), diff);
     }
 
     /** Adds {@code diff} copies of a row that is already additive. */

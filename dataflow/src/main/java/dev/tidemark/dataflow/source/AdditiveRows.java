@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.source;
 
+
+
 import dev.tidemark.core.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -35,5 +37,12 @@ public final class AdditiveRows {
             result[index] = sum.toValue();
         }
         return Row.of(result);
+    }
+
+    /** Returns the count of {@code row}, with its errors. */
+    public static ExactSum getCount(Row row, int keyWidth) {
+        ExactSum count = new ExactSum();
+        count.add(row.get(keyWidth), 1);
+        return count;
     }
 }

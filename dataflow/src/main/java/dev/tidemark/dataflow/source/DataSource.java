@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.source;
 
+
+
 /**
  * The stored tables at any retained timestamp. Opening a cursor starts the read without blocking, so a caller overlaps
  * reads by opening several cursors before it consumes one.
@@ -13,4 +15,12 @@ public interface DataSource {
      * in no order and need not be consolidated. The cost follows the number of changes, not the size of the table.
      */
     UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp);
+
+    /**
+     * Returns whether reads see exactly the committed data, at any timestamp, and wait for a timestamp that lies ahead.
+     * Only then can the stored rows of materialized views be used.
+     */
+    default boolean servesCommittedHistory() {
+        return false;
+    }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.source;
 
+
+
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.KeyCodec;
@@ -20,6 +22,23 @@ public sealed interface KeyCondition {
 
     /** The key is at least {@code lower} and less than {@code upper}. */
     record Range(List<Integer> columns, Bytes lower, Bytes upper) implements KeyCondition {}
+
+    default List<Integer> getColumns() {
+        return switch (this) {
+            case All _ -> List.of();
+            case Equal equal -> equal.columns();
+            case Range range -> range.columns();
+        };
+    }
+
+    /** Returns the same condition for rows that hold its columns at other positions. */
+    default KeyCondition withColumns(List<Integer> columns) {
+        return switch (this) {
+            case All _ -> this;
+            case Equal equal -> new Equal(columns, equal.keys());
+            case Range range -> new Range(columns, range.lower(), range.upper());
+        };
+    }
 
     default boolean matches(Row row) {
         return switch (this) {

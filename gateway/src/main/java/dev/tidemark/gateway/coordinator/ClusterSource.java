@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
+
+
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
@@ -67,6 +69,11 @@ public final class ClusterSource implements DataSource {
         return afterTimestamp == timestamp
                 ? UpdateCursor.of(List.of())
                 : openCursor(spec, afterTimestamp, timestamp, false);
+    }
+
+    @Override
+    public boolean servesCommittedHistory() {
+        return true;
     }
 
     /** Returns the changes in {@code (afterTimestamp, timestamp]}, per transaction. */

@@ -1,5 +1,8 @@
 package dev.tidemark.sql.catalog;
 
+
+import dev.tidemark.sql.view.ViewFragment;
+
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.util.Map;
@@ -36,5 +39,13 @@ public record Catalog(
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation with id " + tableId + " does not exist");
         }
         return table;
+    }
+
+    public ViewFragment getFragment(int fragmentId) {
+        return views.values().stream()
+                .flatMap(view -> view.listFragments().stream())
+                .filter(fragment -> fragment.table().id() == fragmentId)
+                .findFirst()
+                .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "materialized view fragment " + fragmentId + " does not exist"));
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.catalog;
 
+
+
 /** What the rows of a stored table mean. */
 public enum TableKind {
     /** A user's table. */
@@ -11,5 +13,7 @@ public enum TableKind {
     /** Transaction outcomes, which are only inserted, and which each replica expires by itself. */
     OUTCOMES,
     /** Another table that the system writes. */
-    SYSTEM
+    SYSTEM,
+    /** The output of a part of a materialized view, as the optimizer sees it. It is not among the stored tables. */
+    VIEW_FRAGMENT
 }

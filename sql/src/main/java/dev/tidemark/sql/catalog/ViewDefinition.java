@@ -1,10 +1,17 @@
 package dev.tidemark.sql.catalog;
 
+
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.view.ViewFragment;
 import java.util.List;
 import java.util.Set;
-
-/** A plain or materialized view. {@code plan} reads stored tables only; other views in it are expanded. */
+import org.jspecify.annotations.Nullable;
+/**
+ * A plain or materialized view. Other views in {@code plan} are expanded, down to the fragments of materialized ones.
+ *
+ * @param indexes over the view's columns; only a materialized view has any
+ * @param fragments the stored parts of a materialized view, or null until they are planned
+ */
 public record ViewDefinition(
         int id,
         String name,
@@ -12,4 +19,23 @@ public record ViewDefinition(
         List<String> columnNames,
         String queryText,
         Plan plan,
-        Set<Integer> dependencyIds) {}
+        Set<Integer> dependencyIds,
+        List<TableDefinition.Index> indexes,
+        @Nullable List<ViewFragment> fragments) {
+    public ViewDefinition(
+            int id, String name, boolean materialized, List<String> columnNames, String queryText, Plan plan, Set<Integer> dependencyIds) {
+        this(id, name, materialized, columnNames, queryText, plan, dependencyIds, List.of(), null);
+    }
+
+    public List<ViewFragment> listFragments() {
+        return fragments == null ? List.of() : fragments;
+    }
+
+    public ViewDefinition withIndexes(List<TableDefinition.Index> newIndexes) {
+        return new ViewDefinition(id, name, materialized, columnNames, queryText, plan, dependencyIds, newIndexes, fragments);
+    }
+
+    public ViewDefinition withStorage(Plan finishingPlan, List<ViewFragment> newFragments) {
+        return new ViewDefinition(id, name, materialized, columnNames, queryText, finishingPlan, dependencyIds, indexes, newFragments);
+    }
+}

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.expression;
 
+
+
 import dev.tidemark.core.SqlType;
 import java.util.BitSet;
 import java.util.List;
@@ -166,6 +168,11 @@ public final class Expressions {
         return expression instanceof Expression.Call call && call.function().equals(Intrinsics.RELABEL)
                 ? stripRelabeling(call.arguments().getFirst())
                 : expression;
+    }
+
+    /** Returns the input column whose value {@code expression} is, or -1 if it computes anything. */
+    public static int findColumn(Expression expression) {
+        return stripRelabeling(expression) instanceof Expression.Column column ? column.index() : -1;
     }
 
     /** Returns whether {@code expression} has a call such as {@code random()} that {@link #seedVolatileCalls} has not seeded. */

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.logical;
 
+
+
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
@@ -40,6 +42,10 @@ public final class PlanImporter {
                                 relation,
                                 relation.columns().subList(0, scan.types().size())),
                         scan.filter());
+            }
+            case Plan.ViewScan scan -> {
+                context.setViewCatalog(catalog);
+                yield importFilter(createSource(context.createScan(catalog.getFragment(scan.fragmentId()).table())), scan.filter());
             }
             case Plan.Filter filter -> importFilter(importPlan(filter.input()), filter.predicate());
             case Plan.Project project -> {

@@ -1,5 +1,12 @@
 package dev.tidemark.sql.logical;
 
+
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.Plan;
+import org.jspecify.annotations.Nullable;
+
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -25,6 +32,21 @@ public final class PlanningContext {
     private int nextColumnId;
     private long stepCount;
     private int nestingDepth;
+
+    /** The catalog that defines the view fragments among the scans. */
+    private Catalog viewCatalog = Catalog.INITIAL;
+
+    void setViewCatalog(Catalog catalog) {
+        viewCatalog = catalog;
+    }
+
+    /** Returns the plan that reads {@code table}, which is a stored table or a fragment of a materialized view. */
+    public Plan createScanPlan(TableDefinition table, AccessPath access, @Nullable Expression filter) {
+        if (table.kind() != TableKind.VIEW_FRAGMENT) {
+            return new Plan.Scan(table.id(), access, filter, table.getColumnTypes());
+        }
+        return runNested(() -> viewCatalog.getFragment(table.id()).createScan(access, filter, viewCatalog));
+    }
 
     public Column createColumn(SqlType type) {
         chargeSteps(1);

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.optimizer;
 
+
+
 import com.google.common.base.Verify;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
@@ -114,11 +116,7 @@ final class PlanEmitter {
     private Emitted emitScan(Relation.Scan scan, List<Expression> predicates) {
         Emitted layout = Emitted.of(UNIT, scan.columns());
         List<Plan> reads = AccessPathSelector.selectReads(scan, predicates).stream()
-                .<Plan>map(read -> new Plan.Scan(
-                        scan.table().id(),
-                        read.path(),
-                        resolveConjunction(layout, read.predicates()),
-                        getTypes(scan.columns())))
+                .map(read -> context.createScanPlan(scan.table(), read.path(), resolveConjunction(layout, read.predicates())))
                 .toList();
         return new Emitted(reads.size() == 1 ? reads.getFirst() : new Plan.Union(reads), layout.bindings());
     }

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.plan;
 
+
+
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import java.util.List;
@@ -18,6 +20,15 @@ public sealed interface Plan {
 
     /** All columns of the rows of a stored table that satisfy {@code filter}. */
     record Scan(int tableId, AccessPath access, @Nullable Expression filter, List<SqlType> types) implements Plan {}
+
+    /**
+     * The output rows of a fragment of a materialized view that satisfy {@code filter}.
+     *
+     * @param rows the fragment's input rows, narrowed by the filter, from which the output can be computed instead
+     * @param groupWidth the number of leading output columns that are also the leading columns of {@code rows}
+     */
+    record ViewScan(int fragmentId, AccessPath access, @Nullable Expression filter, Plan rows, int groupWidth, List<SqlType> types)
+            implements Plan {}
 
     /** A relation that the gateway computes, such as a catalog table. {@code arguments} read no columns. */
     record SystemScan(String name, List<Expression> arguments, List<SqlType> types) implements Plan {}

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.view;
 
+
+
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
@@ -39,11 +41,6 @@ public record LinearPlan(Plan source, List<Expression> conjuncts, List<Expressio
         return IntStream.range(0, types.size())
                 .<Expression>mapToObj(index -> new Expression.Column(index, types.get(index)))
                 .toList();
-    }
-
-    /** Returns the input column whose value {@code expression} is, or -1 if it computes anything. */
-    public static int findColumn(Expression expression) {
-        return Expressions.stripRelabeling(expression) instanceof Expression.Column column ? column.index() : -1;
     }
 
     /** Adds {@code predicate}, which reads the output columns. */
@@ -90,7 +87,7 @@ public record LinearPlan(Plan source, List<Expression> conjuncts, List<Expressio
     }
 
     /** Returns whether {@code expression} may throw for some rows and not for others. */
-    private static boolean canFail(Expression expression) {
+    static boolean canFail(Expression expression) {
         return Expressions.containsNode(
                 expression,
                 node -> node instanceof Expression.Raise

@@ -1,0 +1,60 @@
+package dev.tidemark.dataflow.operator;
+
+
+
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.view.LinearPlan;
+import dev.tidemark.sql.view.ViewFragment;
+import java.util.List;
+/** Computes the additive rows that a maintainer adds to one stored copy of a view fragment. Any thread may use it. */
+public final class FragmentChanges {
+    private final ViewFragment fragment;
+    private final TableDefinition.Index copy;
+    private final Node rows;
+    private final List<SqlType> rowTypes;
+
+    public FragmentChanges(ViewFragment fragment, TableDefinition.Index copy, Catalog catalog) {
+        this.fragment = fragment;
+        this.copy = copy;
+        this.rows = new NodeCompiler(catalog).compile(ViewFragment.optimize(fragment.rows(), catalog));
+        this.rowTypes = fragment.rows().types();
+    }
+
+    /** Returns what brings a copy that reflects {@code progress} to {@code timestamp}. */
+    public UpdateCursor computeChanges(Environment environment, long progress, long timestamp) {
+        Execution execution = new Execution(environment, true);
+        Operator operator = rows.start(execution);
+        operator.resume();
+        return accumulate(operator.advance(progress, timestamp), execution);
+    }
+
+    /** Returns what brings the copy, whatever it holds at {@code timestamp}, to that timestamp. It needs no history. */
+    public UpdateCursor computeRebuild(Environment environment, long timestamp) {
+        Execution execution = new Execution(environment, false);
+        UpdateCursor retractions = execution.mapUpdates(
+                environment.getSource().read(ReadSpec.of(copy.id(), KeyCondition.ALL), timestamp),
+                (update, output) -> output.add(new Update(AdditiveRows.multiply(update.row(), -1, fragment.keyWidth()), 1)));
+        return Cursors.concatenate(List.of(retractions, accumulate(rows.start(execution).load(null, timestamp), execution)));
+    }
+
+    private UpdateCursor accumulate(UpdateCursor updates, Execution execution) {
+        Accumulator accumulator = new Accumulator(fragment.createAccumulation(copy, null, LinearPlan.createColumns(rowTypes)));
+        UpdateCursor validRows = execution.mapUpdates(updates, (update, output) -> {
+            if (ErrorRows.isError(update.row(), rowTypes.size())) {
+                accumulator.addUngroupedError(ErrorRows.getError(update.row()), update.diff());
+            } else {
+                output.add(update);
+            }
+        });
+        return Cursors.withCloseAction(accumulator.accumulate(validRows), execution::close);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tidemark.dataflow.operator;
+
+
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.view.LinearPlan;
+import dev.tidemark.sql.view.ViewFragment;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+/** Describes the reads of a view fragment's stored copies for one {@link Plan.ViewScan}. Any thread may use it. */
+final class FragmentCopies {
+    private final ViewFragment fragment;
+    private final TableDefinition.Index copy;
+    private final TableAccess access;
+
+    /** The position in the copy's rows of each column of an additive row. */
+    private final List<Integer> positions;
+
+    /** The conjuncts that select whole groups, over the copy's key columns. */
+    private final @Nullable Expression storedFilter;
+
+    FragmentCopies(ViewFragment fragment, Plan.ViewScan scan, List<Integer> keyColumns) {
+        this.fragment = fragment;
+        this.access = new TableAccess(fragment.table(), scan.access(), null, keyColumns);
+        List<Integer> prefix = keyColumns.isEmpty()
+                ? AccessPathEvaluator.getColumns(scan.access())
+                : TableAccess.findIndexPrefix(fragment.table(), scan.access(), keyColumns);
+        List<TableDefinition.Index> copies = fragment.table().indexes();
+        this.copy = copies.stream().filter(index -> startsWith(index, prefix)).findFirst().orElse(copies.getFirst());
+        List<Integer> keyOrder = fragment.getKeyOrder(copy);
+        this.positions = IntStream.range(0, fragment.getAdditiveWidth())
+                .mapToObj(column -> column < keyOrder.size() ? keyOrder.indexOf(column) : column)
+                .toList();
+        List<Expression> conjuncts = fragment.selectKeyConjuncts(scan.filter());
+        this.storedFilter = conjuncts.isEmpty() ? null : Expressions.remapColumns(Expressions.combineConjuncts(conjuncts), positions::get);
+    }
+
+    TableDefinition.Index getCopy() {
+        return copy;
+    }
+
+    /** Returns an additive row of the copy with its keys in the fragment's own order. */
+    Row restoreKeyOrder(Row storedRow) {
+        return copy == fragment.table().indexes().getFirst() ? storedRow : Row.of(positions.stream().map(storedRow::get).toArray());
+    }
+
+    /** Returns the read of the table that holds the copy of a fragment that is not local. */
+    ReadSpec createTableSpec(StatementContext context) {
+        return new ReadSpec(copy.id(), toStoredCondition(access.evaluateAccessPath(context)), bindFilter(context), null);
+    }
+
+    /**
+     * Returns the scan of the additive rows of a local fragment. Each read also describes the same rows in terms of the
+     * base table, for read sets and for replicas that are still building the copy.
+     */
+    Node createLocalScan(Plan.ViewScan scan) {
+        LinearPlan rows = LinearPlan.collapse(scan.rows());
+        LinearPlan allRows = LinearPlan.collapse(fragment.rows());
+        LinearPlan selected = allRows.addFilter(Expressions.combineConjuncts(fragment.selectKeyConjuncts(scan.filter())));
+        Accumulation accumulation = fragment.createAccumulation(copy, selected.getFilter(), allRows.outputs());
+        int tableId = ((Plan.Scan) allRows.source()).tableId();
+        AccessPathEvaluator baseAccess = new AccessPathEvaluator(rows.source() instanceof Plan.Scan base ? base.access() : new AccessPath.Full());
+        Node additiveRows = new ScanNode(access, (condition, context) -> {
+            Accumulation bound = ScanNode.bindAccumulation(accumulation, context);
+            List<Integer> baseColumns = condition.getColumns().stream().map(allRows.outputs()::get).map(Expressions::findColumn).toList();
+            return new ReadSpec(
+                    tableId,
+                    baseColumns.isEmpty() || baseColumns.contains(-1) ? baseAccess.evaluate(context) : condition.withColumns(baseColumns),
+                    bound.filter(),
+                    new ReadSpec.Accumulate(
+                            bound, new ReadSpec.StoredAccumulation(copy.id(), toStoredCondition(condition), bindFilter(context))));
+        });
+        return new LinearNode(additiveRows) {
+            @Override
+            UpdateCursor transform(UpdateCursor updates, Execution execution) {
+                return execution.mapUpdates(updates, (update, output) -> output.add(new Update(restoreKeyOrder(update.row()), update.diff())));
+            }
+        };
+    }
+
+    private KeyCondition toStoredCondition(KeyCondition condition) {
+        return condition.withColumns(condition.getColumns().stream().map(positions::get).toList());
+    }
+
+    private @Nullable Expression bindFilter(StatementContext context) {
+        return storedFilter == null ? null : Expressions.bindContext(storedFilter, context);
+    }
+
+    private static boolean startsWith(TableDefinition.Index index, List<Integer> prefix) {
+        return Collections.indexOfSubList(index.columns(), prefix) == 0;
+    }
+}

@@ -1,0 +1,162 @@
+package dev.tidemark.dataflow.operator;
+
+
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.dataflow.source.ViewProgress;
+import dev.tidemark.sql.view.ViewFragment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+/**
+ * Reads the additive rows of a fragment that a maintainer stores: the stored rows, plus the change of the definition
+ * between their progress timestamp and the timestamp of the read.
+ *
+ * <p>That change is normally a fraction of a second of updates. When it is large, such as after a sweep of an input, the
+ * reader does not repeat the maintainer's work. It evaluates the definition if indexes make that cheap, and otherwise
+ * waits for the maintainer, and corrects the later stored rows back to its own timestamp. Any thread may use it.
+ */
+final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
+    private static final long POLL_INTERVAL_MICROS = 100_000;
+
+    /** After this long without usable progress, the definition is evaluated whatever it costs. */
+    private static final long MAX_WAIT_MICROS = 30_000_000;
+
+    private static final int BUDGET_GROWTH_FACTOR = 8;
+    private static final long ABSENT = -1;
+
+    private final ViewFragment fragment;
+    private final FragmentCopies copies;
+    private final Node rows;
+    private final boolean definitionIsIndexed;
+    private final List<Integer> keyColumns;
+
+    /** The last progress timestamp that proved too far behind, which spares other sessions finding that out. */
+    private volatile long laggingProgress = ABSENT;
+
+    /** {@code rows} yields the selected input rows as additive rows with a count of 1. */
+    MaintainedFragmentReader(ViewFragment fragment, FragmentCopies copies, Node rows, boolean definitionIsIndexed) {
+        this.fragment = fragment;
+        this.copies = copies;
+        this.rows = rows;
+        this.definitionIsIndexed = definitionIsIndexed;
+        this.keyColumns = IntStream.range(0, fragment.keyWidth()).boxed().toList();
+    }
+
+    @Override
+    public @Nullable UpdateCursor open(Execution execution, long timestamp) {
+        long rowBudget = execution.getLimits().maxViewLagRowCount();
+        long triedProgress = laggingProgress;
+        // A read at a future timestamp returns once the replicas have reached it, so this loop needs no sleep.
+        for (long readTimestamp = timestamp; readTimestamp - timestamp < MAX_WAIT_MICROS; readTimestamp += POLL_INTERVAL_MICROS) {
+            UpdateCursor storedErrors = openStoredErrors(execution, readTimestamp);
+            long progress = ViewProgress.readProgress(execution.getSource(), copies.getCopy().id(), readTimestamp).orElse(ABSENT);
+            if (hasErrors(storedErrors)) {
+                return null;
+            }
+            if (progress != ABSENT && progress != triedProgress) {
+                try {
+                    return openCorrectedRows(execution, readTimestamp, progress, timestamp, rowBudget);
+                } catch (MeteredSource.BudgetExceededException _) {
+                    laggingProgress = progress;
+                    triedProgress = progress;
+                    rowBudget *= BUDGET_GROWTH_FACTOR;
+                }
+            }
+            UpdateCursor computed = readTimestamp == timestamp && definitionIsIndexed ? tryDefinition(execution, timestamp) : null;
+            if (computed != null) {
+                return computed;
+            }
+        }
+        return null;
+    }
+
+    /** A maintainer counts all errors in the row whose keys are all NULL. */
+    private UpdateCursor openStoredErrors(Execution execution, long readTimestamp) {
+        Bytes key = KeyCodec.encodeRow(Row.of(new Object[keyColumns.size()]));
+        return execution.getSource().read(ReadSpec.of(copies.getCopy().id(), new KeyCondition.Equal(keyColumns, Set.of(key))), readTimestamp);
+    }
+
+    private boolean hasErrors(UpdateCursor additiveRows) {
+        List<SqlError> errors = new ArrayList<>();
+        additiveRows.drain(update -> AdditiveRows.getCount(update.row(), keyColumns.size()).forEachError((error, _) -> errors.add(error)));
+        return !errors.isEmpty();
+    }
+
+    private @Nullable UpdateCursor tryDefinition(Execution execution, long timestamp) {
+        long rowBudget = BUDGET_GROWTH_FACTOR * execution.getLimits().maxViewLagRowCount();
+        try (Execution metered = execution.createChild(false, new MeteredSource(execution.getSource(), rowBudget))) {
+            return UpdateCursor.of(metered.consolidate(rows.start(metered).load(null, timestamp)));
+        } catch (MeteredSource.BudgetExceededException _) {
+            return null;
+        }
+    }
+
+    /** Returns null if the definition must be evaluated, because it has errors or the history since {@code progress} is gone. */
+    private @Nullable UpdateCursor openCorrectedRows(
+            Execution execution, long readTimestamp, long progress, long timestamp, long rowBudget) {
+        ReadSpec spec = copies.createTableSpec(execution.getContext());
+        UpdateCursor stored = AccessPathEvaluator.isEmpty(spec.condition()) ? Cursors.EMPTY : execution.getSource().read(spec, readTimestamp);
+        Map<Bytes, Row> corrections = null;
+        try {
+            corrections = computeCorrections(execution, progress, timestamp, rowBudget);
+        } catch (SqlException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+        } finally {
+            if (corrections == null) {
+                stored.close();
+            }
+        }
+        return corrections == null ? null : mergeCorrections(stored, corrections, execution);
+    }
+
+    private @Nullable Map<Bytes, Row> computeCorrections(Execution execution, long progress, long timestamp, long rowBudget) {
+        Map<Bytes, Row> corrections = new HashMap<>();
+        try (Execution metered = execution.createChild(true, new MeteredSource(execution.getSource(), rowBudget))) {
+            Operator operator = rows.start(metered);
+            operator.resume();
+            long sign = Long.signum(timestamp - progress);
+            for (Update update : metered.consolidate(operator.advance(Math.min(progress, timestamp), Math.max(progress, timestamp)))) {
+                if (ErrorRows.isError(update.row(), fragment.getAdditiveWidth())) {
+                    return null;
+                }
+                corrections.merge(
+                        KeyCodec.encodeColumns(update.row(), keyColumns),
+                        AdditiveRows.multiply(update.row(), sign * update.diff(), keyColumns.size()),
+                        (left, right) -> AdditiveRows.add(left, right, keyColumns.size()));
+            }
+        }
+        return corrections;
+    }
+
+    /** Streams the stored rows. Each key is output once, so no count is negative. */
+    private UpdateCursor mergeCorrections(UpdateCursor stored, Map<Bytes, Row> corrections, Execution execution) {
+        UpdateCursor corrected = execution.mapUpdates(stored, (update, output) -> {
+            Row row = copies.restoreKeyOrder(update.row());
+            Row correction = corrections.isEmpty() ? null : corrections.remove(KeyCodec.encodeColumns(row, keyColumns));
+            Row sum = correction == null ? row : AdditiveRows.add(row, correction, keyColumns.size());
+            if (sum != null) {
+                output.add(new Update(sum, 1));
+            }
+        });
+        return Cursors.concatenate(List.of(
+                corrected,
+                Cursors.defer(Cursors.EMPTY, () -> Cursors.fromIterator(corrections.values().stream().map(row -> new Update(row, 1)).iterator()))));
+    }
+}

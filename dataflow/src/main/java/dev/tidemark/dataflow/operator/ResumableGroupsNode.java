@@ -1,0 +1,100 @@
+package dev.tidemark.dataflow.operator;
+
+
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Lists;
+
+/**
+ * Lets an aggregate or a top-k advance without its state. After {@link Operator#resume}, it finds the groups that the
+ * input's changes touch, and looks their output up at both timestamps.
+ *
+ * @param stateful the operator for every other use
+ */
+record ResumableGroupsNode(Node stateful, Supplier<Lookup> lookup) implements Node {
+    /**
+     * What resuming needs, compiled on first use.
+     *
+     * @param keyColumns the columns of {@code input} that are the key columns of {@code groups}; empty if it has none
+     */
+    record Lookup(Node input, Node groups, List<Integer> keyColumns) {}
+
+    @Override
+    public void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
+        stateful.collectInitialReads(context, reads);
+    }
+
+    @Override
+    public Operator start(Execution execution) {
+        Operator operator = stateful.start(execution);
+        return new Operator() {
+            private @Nullable Operator resumedInput;
+
+            @Override
+            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+                return operator.load(keys, timestamp);
+            }
+
+            @Override
+            public void resume() {
+                resumedInput = lookup.get().input().start(execution);
+                resumedInput.resume();
+            }
+
+            @Override
+            public UpdateCursor advance(long afterTimestamp, long timestamp) {
+                if (resumedInput == null) {
+                    return operator.advance(afterTimestamp, timestamp);
+                }
+                UpdateCursor changes = resumedInput.advance(afterTimestamp, timestamp);
+                return Cursors.defer(changes, () -> compareChangedGroups(changes, afterTimestamp, timestamp, execution));
+            }
+        };
+    }
+
+    private UpdateCursor compareChangedGroups(UpdateCursor changes, long afterTimestamp, long timestamp, Execution execution) {
+        List<Integer> keyColumns = lookup.get().keyColumns();
+        Execution memory = execution.createChild(false);
+        Map<Bytes, Row> keys = new HashMap<>();
+        changes.drain(update -> {
+            Row key = Row.of(keyColumns.stream().map(update.row()::get).toArray());
+            // A left error row of a join has no known right columns, and is in no group that can be looked up.
+            if (!Arrays.asList(key.getValues()).contains(ErrorRows.UNKNOWN) && keys.putIfAbsent(KeyCodec.encodeRow(key), key) == null) {
+                memory.reserve(Execution.estimateBytes(key));
+            }
+        });
+        Iterator<List<Row>> slices = Lists.partition(List.copyOf(keys.values()), Cursors.BATCH_SIZE).iterator();
+        return Cursors.flatten(
+                () -> {
+                    if (!slices.hasNext()) {
+                        return null;
+                    }
+                    List<Row> slice = slices.next();
+                    return compareGroups(keyColumns.isEmpty() ? null : slice, afterTimestamp, timestamp, execution);
+                },
+                memory::close);
+    }
+
+    private UpdateCursor compareGroups(@Nullable List<Row> keys, long afterTimestamp, long timestamp, Execution execution) {
+        Node groups = lookup.get().groups();
+        try (UpdateCursor before = execution.evaluateOnce(groups, keys, afterTimestamp);
+                UpdateCursor after = execution.evaluateOnce(groups, keys, timestamp)) {
+            return UpdateCursor.of(execution.consolidate(Cursors.concatenate(List.of(
+                    execution.mapUpdates(before, (update, output) -> output.add(new Update(update.row(), -update.diff()))),
+                    after))));
+        }
+    }
+}

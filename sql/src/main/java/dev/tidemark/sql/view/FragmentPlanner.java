@@ -1,0 +1,139 @@
+package dev.tidemark.sql.view;
+
+
+import java.util.function.IntSupplier;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.CastContext;
+import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+/** Splits the plan of one materialized view into fragments and the plan that finishes them at read time. */
+final class FragmentPlanner {
+    private final Catalog catalog;
+    private final String viewName;
+    private final IntSupplier ids;
+    private final List<ViewFragment> fragments = new ArrayList<>();
+
+    FragmentPlanner(Catalog catalog, String viewName, IntSupplier ids) {
+        this.catalog = catalog;
+        this.viewName = viewName;
+        this.ids = ids;
+    }
+
+    List<ViewFragment> getFragments() {
+        return List.copyOf(fragments);
+    }
+
+    /** Returns the finishing plan of {@code definition}. The settings of {@code context}, such as the time zone, become fixed. */
+    Plan planView(Plan definition, StatementContext context) {
+        return splitOutput(bindSettings(definition, context));
+    }
+
+    private Plan bindSettings(Plan plan, StatementContext context) {
+        if (plan instanceof Plan.SystemScan || plan instanceof Plan.Ordinal) {
+            throw SqlException.createUnsupported("a materialized view of a system relation or a volatile function");
+        }
+        return Plans.mapNode(plan, input -> bindSettings(input, context), expression -> {
+            // A setting has its name as an argument; the start time, the seed and parameters have none.
+            if (Expressions.containsNode(
+                    expression, node -> Expressions.getChildren(node).isEmpty() && Expressions.needsContext(node))) {
+                throw SqlException.createUnsupported("a materialized view that depends on now() or random values");
+            }
+            return Expressions.bindContext(expression, context);
+        });
+    }
+
+    /** Stores the rows of {@code plan}, unless computing them from its stored inputs costs no more than reading them would. */
+    private Plan splitOutput(Plan plan) {
+        if (!Plans.readsTables(plan)) {
+            return plan;
+        }
+        LinearPlan linear = LinearPlan.collapse(plan);
+        return switch (linear.source()) {
+            case Plan.Scan _ -> linear.conjuncts().isEmpty() ? plan : storeRows(plan);
+            case Plan.Join _, Plan.FlatMap _ -> storeRows(plan);
+            case Plan.ViewScan _ -> plan;
+            default -> splitSource(plan);
+        };
+    }
+
+    private Plan splitSource(Plan plan) {
+        return switch (plan) {
+            case Plan.Aggregate aggregate -> storeAggregate(aggregate);
+            // An index on the sort columns serves the first rows of a table.
+            case Plan.TopK topK when LinearPlan.collapse(topK.input()).source() instanceof Plan.Scan -> plan;
+            case Plan.TopK _, Plan.Union _ -> Plans.mapInputs(plan, this::splitOutput);
+            default -> Plans.mapInputs(plan, this::splitSource);
+        };
+    }
+
+    /** Stores the aggregates below a fragment, and replaces other views' rows by their definitions. */
+    private Plan splitInput(Plan plan) {
+        if (plan instanceof Plan.Aggregate aggregate && Plans.readsTables(plan)) {
+            return storeAggregate(aggregate);
+        }
+        if (!(plan instanceof Plan.ViewScan scan)) {
+            return Plans.mapInputs(plan, this::splitInput);
+        }
+        if (catalog.getFragment(scan.fragmentId()).layout() != null) {
+            return scan;
+        }
+        Plan rows = new Plan.Project(splitInput(scan.rows()), LinearPlan.createColumns(scan.types()));
+        return scan.filter() == null ? rows : new Plan.Filter(rows, scan.filter());
+    }
+
+    private Plan storeRows(Plan plan) {
+        return addFragment(splitInput(plan), LinearPlan.createColumns(plan.types()), null, plan.types());
+    }
+
+    private Plan storeAggregate(Plan.Aggregate aggregate) {
+        AggregateLayout layout = AggregateLayout.of(aggregate);
+        return addFragment(splitInput(aggregate.input()), layout.keys(), layout, aggregate.types());
+    }
+
+    private Plan addFragment(Plan input, List<Expression> keys, @Nullable AggregateLayout layout, List<SqlType> types) {
+        List<Expression> columns = new ArrayList<>(keys);
+        keys.forEach(key -> addDiscriminators(key, columns));
+        if (columns.isEmpty()) {
+            columns.add(Expressions.TRUE);
+        }
+        int keyWidth = columns.size();
+        columns.addAll(layout == null ? List.of() : layout.sums());
+        Plan rows = new Plan.Project(input, columns);
+        int groupWidth = layout == null ? keys.size() : layout.groupWidth();
+        int id = ids.getAsInt();
+        TableDefinition.Index copy =
+                new TableDefinition.Index(ids.getAsInt(), viewName, IntStream.range(0, groupWidth).boxed().toList());
+        fragments.add(new ViewFragment(
+                ViewFragment.createTable(id, viewName, types, List.of(), List.of(copy)),
+                rows,
+                keyWidth,
+                layout,
+                LinearPlan.collapse(rows).source() instanceof Plan.Scan));
+        return new Plan.ViewScan(id, new AccessPath.Full(), null, rows, groupWidth, types);
+    }
+
+    /** Stored keys compare by SQL equality, so the text of a value keeps {@code 1.0} and {@code 1.00} in separate rows. */
+    private static void addDiscriminators(Expression key, List<Expression> columns) {
+        if (key instanceof Expression.Tuple tuple) {
+            tuple.elements().forEach(element -> addDiscriminators(element, columns));
+        } else if (key instanceof Expression.Case choice && key.type().kind() == TypeKind.RECORD) {
+            choice.results().forEach(result -> addDiscriminators(result, columns));
+        } else if (key.type().kind() != TypeKind.RECORD && AggregateLayout.hasAmbiguousValues(key.type())) {
+            Expression text = Functions.BUILT_IN.castExpression(key, SqlType.TEXT, CastContext.EXPLICIT);
+            columns.add(Expressions.bindContext(text, StatementContext.EMPTY));
+        }
+    }
+}

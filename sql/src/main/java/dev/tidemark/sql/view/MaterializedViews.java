@@ -1,0 +1,184 @@
+package dev.tidemark.sql.view;
+
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+/**
+ * Derives the storage of materialized views from their definitions: fragments, their copies, and the indexes that
+ * maintenance looks rows up by. Because all of it is derived, no DDL statement needs to know about it.
+ */
+public final class MaterializedViews {
+    /** The names of indexes and tables that exist only for materialized views start with this. */
+    public static final String HIDDEN_NAME_PREFIX = "$view_storage_";
+
+    private final Catalog catalog;
+    private final Map<Integer, ViewDefinition> views;
+    private final Map<Integer, ViewFragment> fragments = new TreeMap<>();
+
+    /** For each table or fragment, the column lists by which views need it to be ordered. */
+    private final Map<Integer, Set<List<Integer>>> requiredKeys = new HashMap<>();
+
+    private int nextId;
+
+    private MaterializedViews(Catalog catalog) {
+        this.catalog = catalog;
+        this.views = new TreeMap<>(catalog.views());
+        this.nextId = catalog.nextId();
+    }
+
+    /**
+     * Returns {@code catalog}, with the same version, after planning its new materialized views, adding the storage that
+     * its views need, and removing the storage that they no longer need.
+     */
+    public static Catalog reconcileStorage(Catalog catalog, StatementContext context) {
+        return new MaterializedViews(catalog).reconcile(context);
+    }
+
+    private Catalog reconcile(StatementContext context) {
+        views.replaceAll((_, view) -> view.materialized() && view.fragments() == null ? planView(view, context) : view);
+        views.values().forEach(view -> view.listFragments().forEach(fragment -> fragments.put(fragment.table().id(), fragment)));
+        views.values().stream().filter(ViewDefinition::materialized).forEach(this::collectRequiredKeys);
+        fragments.replaceAll((_, fragment) -> fragment.withCopies(reconcileCopies(fragment)));
+        views.replaceAll((_, view) -> view.materialized()
+                ? view.withStorage(view.plan(), view.listFragments().stream().map(fragment -> getFragment(fragment.table().id())).toList())
+                : view);
+
+        Map<Integer, TableDefinition> tables = new TreeMap<>(catalog.tables());
+        tables.values().removeIf(table -> table.kind() == TableKind.ACCUMULATION);
+        tables.replaceAll((_, table) -> table.kind() == TableKind.BASE ? reconcileTable(table) : table);
+        for (ViewFragment fragment : fragments.values()) {
+            if (!fragment.local()) {
+                fragment.table().indexes().forEach(copy -> tables.put(copy.id(), createCopyTable(fragment, copy)));
+            }
+        }
+        return new Catalog(catalog.version(), nextId, Map.copyOf(tables), Map.copyOf(views), catalog.users(), catalog.settings());
+    }
+
+    private ViewDefinition planView(ViewDefinition view, StatementContext context) {
+        FragmentPlanner planner = new FragmentPlanner(catalog, view.name(), () -> nextId++);
+        Plan plan = planner.planView(view.plan(), context);
+        return view.withStorage(plan, planner.getFragments());
+    }
+
+    private ViewFragment getFragment(int id) {
+        return Objects.requireNonNull(fragments.get(id));
+    }
+
+    private void collectRequiredKeys(ViewDefinition view) {
+        for (TableDefinition.Index index : view.indexes()) {
+            List<KeyTracer.Target> targets = KeyTracer.traceColumns(view.plan(), index.columns());
+            if (targets.isEmpty()) {
+                throw SqlException.createUnsupported("an index on a materialized view that starts with an aggregated or limited column");
+            }
+            targets.forEach(target -> requireKey(target, true));
+        }
+        KeyTracer.listLookups(view.plan()).forEach(target -> requireKey(target, false));
+        for (ViewFragment fragment : view.listFragments()) {
+            if (!fragment.local()) {
+                KeyTracer.listLookups(fragment.rows()).forEach(target -> requireKey(target, false));
+                requireInputKey(fragment, fragment.table().indexes().getFirst().columns());
+                listNestedGroups(fragment.rows()).forEach(target -> requireKey(target, false));
+            }
+        }
+    }
+
+    /** A change of a nested aggregate is computed by reading its changed groups. */
+    private static List<KeyTracer.Target> listNestedGroups(Plan plan) {
+        return plan instanceof Plan.ViewScan scan
+                ? KeyTracer.traceColumns(scan, IntStream.range(0, scan.groupWidth()).boxed().toList())
+                : Plans.getInputs(plan).stream().flatMap(input -> listNestedGroups(input).stream()).toList();
+    }
+
+    /** Without {@code exactOrder}, any index that starts with the first of the target's columns will do. */
+    private void requireKey(KeyTracer.Target target, boolean exactOrder) {
+        List<Integer> columns = exactOrder ? target.columns() : target.columns().subList(0, 1);
+        if (requiredKeys.computeIfAbsent(target.relationId(), _ -> new LinkedHashSet<>()).add(List.copyOf(columns))
+                && target.isFragment()
+                && !getFragment(target.relationId()).local()) {
+            requireInputKey(getFragment(target.relationId()), columns);
+        }
+    }
+
+    /** While a fragment's maintainer is far behind, a read by key is computed from the inputs, through this index. */
+    private void requireInputKey(ViewFragment fragment, List<Integer> columns) {
+        KeyTracer.traceColumns(fragment.rows(), columns).forEach(target -> requireKey(target, false));
+    }
+
+    private List<TableDefinition.Index> reconcileCopies(ViewFragment fragment) {
+        List<TableDefinition.Index> copies = fragment.table().indexes();
+        return reconcileIndexes(fragment.table().id(), List.of(), copies.subList(0, 1), copies.subList(1, copies.size()));
+    }
+
+    private TableDefinition reconcileTable(TableDefinition table) {
+        List<TableDefinition.Index> hidden =
+                table.indexes().stream().filter(index -> index.name().startsWith(HIDDEN_NAME_PREFIX)).toList();
+        List<TableDefinition.Index> declared = table.indexes().stream().filter(index -> !hidden.contains(index)).toList();
+        List<TableDefinition.LocalAccumulation> accumulations = new ArrayList<>();
+        for (ViewFragment fragment : fragments.values()) {
+            LinearPlan rows = LinearPlan.collapse(fragment.rows());
+            if (rows.source() instanceof Plan.Scan scan && scan.tableId() == table.id()) {
+                fragment.table().indexes().forEach(copy -> accumulations.add(new TableDefinition.LocalAccumulation(
+                        copy.id(), fragment.createAccumulation(copy, rows.getFilter(), rows.outputs()))));
+            }
+        }
+        return new TableDefinition(
+                table.id(),
+                table.name(),
+                table.kind(),
+                table.columns(),
+                table.primaryKey(),
+                table.primaryKeyName(),
+                reconcileIndexes(table.id(), table.primaryKey(), declared, hidden),
+                table.uniqueConstraints(),
+                table.checks(),
+                List.copyOf(accumulations));
+    }
+
+    /** Returns {@code declared} and a hidden index for each required key that they lack, taken from {@code hidden} if possible. */
+    private List<TableDefinition.Index> reconcileIndexes(
+            int relationId, List<Integer> primaryKey, List<TableDefinition.Index> declared, List<TableDefinition.Index> hidden) {
+        List<TableDefinition.Index> indexes = new ArrayList<>(declared);
+        for (List<Integer> columns : requiredKeys.getOrDefault(relationId, Set.of())) {
+            Predicate<TableDefinition.Index> serves = index -> startsWith(index.columns(), columns);
+            if (!startsWith(primaryKey, columns) && indexes.stream().noneMatch(serves)) {
+                indexes.add(hidden.stream().filter(serves).findFirst().orElseGet(() -> createHiddenIndex(columns)));
+            }
+        }
+        return List.copyOf(indexes);
+    }
+
+    private TableDefinition.Index createHiddenIndex(List<Integer> columns) {
+        int id = nextId++;
+        return new TableDefinition.Index(id, HIDDEN_NAME_PREFIX + id, columns);
+    }
+
+    private static boolean startsWith(List<Integer> columns, List<Integer> prefix) {
+        return Collections.indexOfSubList(columns, prefix) == 0;
+    }
+
+    private static TableDefinition createCopyTable(ViewFragment fragment, TableDefinition.Index copy) {
+        List<SqlType> rowTypes = fragment.rows().types();
+        List<SqlType> types = new ArrayList<>(fragment.getKeyOrder(copy).stream().map(rowTypes::get).toList());
+        types.addAll(Collections.nCopies(fragment.getAdditiveWidth() - fragment.keyWidth(), SqlType.RECORD));
+        return ViewFragment.createTable(
+                copy.id(), HIDDEN_NAME_PREFIX + copy.id(), types, IntStream.range(0, fragment.keyWidth()).boxed().toList(), List.of());
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tidemark.sql.view;
+
+
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.PlanImporter;
+import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.Plan;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+/**
+ * A part of a materialized view that is stored as additive rows and maintained incrementally.
+ *
+ * @param table presents the fragment's output to the optimizer. It stores nothing and has no primary key. Each of its
+ *     indexes is a stored <em>copy</em> of the additive rows, whose keys start with the index's columns; the index's id
+ *     is that of the local accumulation or of the table that holds the copy.
+ * @param rows yields, for each input row, the {@code keyWidth} keys followed by the values to sum
+ * @param layout computes the output of an aggregate; null if the output is the leading keys, repeated by their count
+ * @param local whether the rows are linear in one table, whose replicas then maintain the copies
+ */
+public record ViewFragment(
+        TableDefinition table, Plan rows, int keyWidth, @Nullable AggregateLayout layout, boolean local) {
+    /** Returns the number of leading output columns that are keys. */
+    public int getGroupWidth() {
+        return layout == null ? table.columns().size() : layout.groupWidth();
+    }
+
+    /** Returns the number of columns of an additive row. */
+    public int getAdditiveWidth() {
+        return rows.types().size() + 1;
+    }
+
+    /** Returns, for each key column of {@code copy}, its position among the keys of {@link #rows}. */
+    public List<Integer> getKeyOrder(TableDefinition.Index copy) {
+        return Stream.concat(copy.columns().stream(), IntStream.range(0, keyWidth).boxed()).distinct().toList();
+    }
+
+    /** Returns the accumulation of {@code copy} over the rows for which {@code columns} are the columns of {@link #rows}. */
+    public Accumulation createAccumulation(TableDefinition.Index copy, @Nullable Expression filter, List<Expression> columns) {
+        return new Accumulation(
+                filter,
+                getKeyOrder(copy).stream().map(columns::get).toList(),
+                List.copyOf(columns.subList(keyWidth, columns.size())));
+    }
+
+    /** Returns the conjuncts of {@code filter}, over the output, that select whole groups and cannot fail. */
+    public List<Expression> selectKeyConjuncts(@Nullable Expression filter) {
+        return Expressions.splitConjuncts(filter).stream()
+                .filter(conjunct -> Expressions.collectColumns(conjunct).length() <= getGroupWidth() && !LinearPlan.canFail(conjunct))
+                .toList();
+    }
+
+    /** Returns the read of the output rows that satisfy {@code filter}, with its key conjuncts pushed into the definition. */
+    public Plan.ViewScan createScan(AccessPath access, @Nullable Expression filter, Catalog catalog) {
+        Plan selected = new Plan.Filter(rows, Expressions.combineConjuncts(selectKeyConjuncts(filter)));
+        return new Plan.ViewScan(
+                table.id(), access, filter, optimize(selected, catalog), getGroupWidth(), table.getColumnTypes());
+    }
+
+    /** Plans {@code plan} anew, for the indexes and columns of {@code catalog}. */
+    public static Plan optimize(Plan plan, Catalog catalog) {
+        PlanningContext context = new PlanningContext();
+        Projection imported = new PlanImporter(context, catalog).importPlan(plan);
+        return new Optimizer(context).createPlan(imported.relation(), imported.columns());
+    }
+
+    ViewFragment withCopies(List<TableDefinition.Index> copies) {
+        return new ViewFragment(createTable(table.id(), table.name(), table.getColumnTypes(), List.of(), copies), rows, keyWidth, layout, local);
+    }
+
+    /** Returns a table that the system owns. It is stored only if it has a primary key. */
+    static TableDefinition createTable(
+            int id, String name, List<SqlType> types, List<Integer> primaryKey, List<TableDefinition.Index> indexes) {
+        return new TableDefinition(
+                id,
+                name,
+                primaryKey.isEmpty() ? TableKind.VIEW_FRAGMENT : TableKind.ACCUMULATION,
+                IntStream.range(0, types.size()).mapToObj(index -> ColumnDefinition.of("column" + (index + 1), types.get(index))).toList(),
+                primaryKey,
+                name + "_pkey",
+                indexes,
+                List.of(),
+                List.of(),
+                List.of());
+    }
+}
