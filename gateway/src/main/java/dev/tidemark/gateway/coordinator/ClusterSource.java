@@ -1,7 +1,5 @@
 package dev.tidemark.gateway.coordinator;
 
-
-
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;

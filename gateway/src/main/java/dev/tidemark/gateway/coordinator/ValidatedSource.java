@@ -26,6 +26,11 @@ record ValidatedSource(DataSource source, Catalog catalog, ReadSet reads) implem
         return source.readChanges(spec, afterTimestamp, timestamp);
     }
 
+    @Override
+    public boolean servesCommittedHistory() {
+        return source.servesCommittedHistory();
+    }
+
     private void record(ReadSpec spec) {
         if (catalog.getTable(spec.tableId()).kind() == TableKind.BASE) {
             reads.add(spec);
