@@ -4,6 +4,7 @@ import static dev.tidemark.sql.function.CastContext.ASSIGNMENT;
 import static dev.tidemark.sql.function.CastContext.EXPLICIT;
 import static dev.tidemark.sql.function.CastContext.IMPLICIT;
 
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
@@ -101,6 +102,12 @@ final class CastRules {
             if (isInteger(target)) {
                 addRule(
                         target,
+                        TypeKind.BYTEA,
+                        EXPLICIT,
+                        (value, _) -> Bytes.wrap(ValueFormats.formatBinary(value, SqlType.of(target))));
+                addRule(TypeKind.BYTEA, target, EXPLICIT, (value, _) -> convertBytes((Bytes) value, target));
+                addRule(
+                        target,
                         TypeKind.OID,
                         IMPLICIT,
                         (value, _) -> target == TypeKind.INT8
@@ -110,6 +117,16 @@ final class CastRules {
         }
         addRule(TypeKind.OID, TypeKind.INT4, ASSIGNMENT, (value, _) -> (long) ((Long) value).intValue());
         addRule(TypeKind.OID, TypeKind.INT8, ASSIGNMENT, IDENTITY);
+    }
+
+    /** Reads big-endian two's complement, after padding with leading zeros. */
+    private static Object convertBytes(Bytes bytes, TypeKind target) {
+        byte[] padded = new byte[target.getSizeBytes()];
+        if (bytes.getLength() > padded.length) {
+            throw ValueErrors.createOutOfRange(target);
+        }
+        System.arraycopy(bytes.getArray(), 0, padded, padded.length - bytes.getLength(), bytes.getLength());
+        return ValueFormats.parseBinary(padded, 0, padded.length, SqlType.of(target));
     }
 
     private static Object convertNumber(Object value, TypeKind source, TypeKind target) {

@@ -10,6 +10,7 @@ import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.value.DateTimes;
 import dev.tidemark.sql.value.Intervals;
 import dev.tidemark.sql.value.TimeZones;
+import dev.tidemark.sql.value.ValueErrors;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -28,10 +29,13 @@ final class DateTimeFunctions {
         defineConstructors(registry);
         registry.define(
                 "timezone(text,timestamptz):timestamp",
-                (String zone, Long instant) -> DateTimes.toLocal(instant, TimeZones.getNamedZone(zone)));
+                (String zone, Long instant) -> DateTimes.isInfinite(instant)
+                        ? instant
+                        : DateTimes.toLocal(instant, TimeZones.getNamedZone(zone)));
         registry.define(
                 "timezone(text,timestamp):timestamptz",
-                (String zone, Long local) -> DateTimes.toInstant(local, TimeZones.getNamedZone(zone)));
+                (String zone, Long local) ->
+                        DateTimes.isInfinite(local) ? local : DateTimes.toInstant(local, TimeZones.getNamedZone(zone)));
         registry.define(
                 "date_trunc(text,timestamptz,text):timestamptz",
                 (String unit, Long instant, String zone) ->
@@ -140,14 +144,11 @@ final class DateTimeFunctions {
             registry.defineVariadic("date_part(text," + parameters + "):float8", arguments -> {
                 boolean isDate = parameters.equals("date");
                 Object value = isDate ? DateTimes.toTimestamp(arguments.getLong(1), 0) : arguments.<Object>getValue(1);
-                return TimeFields.extractField(
-                                arguments.getText(0),
-                                value,
-                                isDate
-                                        ? TypeKind.TIMESTAMP
-                                        : arguments.getType(1).kind(),
-                                arguments.getZone())
-                        .doubleValue();
+                return TimeFields.extractFloat(
+                        arguments.getText(0),
+                        value,
+                        isDate ? TypeKind.TIMESTAMP : arguments.getType(1).kind(),
+                        arguments.getZone());
             });
         }
     }
@@ -176,13 +177,18 @@ final class DateTimeFunctions {
                 });
         registry.define(
                 "to_timestamp(float8):timestamptz",
-                (Double seconds) ->
-                        seconds.isInfinite() ? seconds.longValue() : DateTimes.checkTimestamp(convertSeconds(seconds)));
+                (Double seconds) -> seconds.isInfinite() ? seconds.longValue() : convertEpochSeconds(seconds));
     }
 
     /** Saturates, and maps NaN to the largest value, so that the caller's range check fails. */
     private static long convertSeconds(double seconds) {
         return Double.isNaN(seconds) ? Long.MAX_VALUE : (long) Math.rint(seconds * DateTimes.MICROS_PER_SECOND);
+    }
+
+    /** Rounds relative to the year 2000, as PostgreSQL does. */
+    private static long convertEpochSeconds(double seconds) {
+        long micros = convertSeconds(seconds - (double) DateTimes.POSTGRES_EPOCH_MICROS / DateTimes.MICROS_PER_SECOND);
+        return DateTimes.checkTimestamp(LongMath.saturatedAdd(micros, DateTimes.POSTGRES_EPOCH_MICROS));
     }
 
     private static long addDays(Long day, Long count) {
@@ -198,6 +204,9 @@ final class DateTimeFunctions {
         }
         long strideMicros =
                 LongMath.saturatedAdd(LongMath.saturatedMultiply(stride.days(), MICROS_PER_DAY), stride.micros());
+        if (DateTimes.isInfinite(strideMicros)) {
+            throw ValueErrors.createOutOfRange(TypeKind.INTERVAL);
+        }
         if (strideMicros <= 0) {
             throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
         }

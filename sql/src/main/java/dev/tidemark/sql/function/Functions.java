@@ -133,18 +133,19 @@ public final class Functions {
     /** Returns the type to which all of {@code types} convert implicitly. {@code construct}, such as CASE, is for the error. */
     public static SqlType findCommonType(String construct, List<SqlType> types) {
         SqlType common = CommonTypes.findCommonType(types);
-        if (common == null) {
+        boolean hasOneCategory = types.stream()
+                        .map(TypeCategory::getCategory)
+                        .filter(category -> category != TypeCategory.UNKNOWN)
+                        .distinct()
+                        .count()
+                <= 1;
+        if (common == null || !hasOneCategory) {
             String names = types.stream()
                     .filter(type -> !type.equals(SqlType.UNKNOWN))
                     .map(type -> type.withoutModifiers().toString())
                     .distinct()
                     .collect(Collectors.joining(" and "));
-            boolean hasOneCategory = types.stream()
-                            .map(TypeCategory::getCategory)
-                            .filter(category -> category != TypeCategory.UNKNOWN)
-                            .distinct()
-                            .count()
-                    == 1;
+
             throw new SqlException(
                     hasOneCategory ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH,
                     construct + " types " + names + " cannot be matched");

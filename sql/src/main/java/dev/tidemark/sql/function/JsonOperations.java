@@ -101,7 +101,10 @@ final class JsonOperations {
     /** Replaces the value at {@code path}, or removes it if {@code replacement} is null. */
     static Json updatePath(Json root, Row path, @Nullable Json replacement, boolean createsMissing) {
         checkContainer(root);
-        return path.getWidth() == 0 ? root : updateChild(root, path, 0, replacement, createsMissing);
+        boolean isEmptyArray = root.equals(new Json.Array(List.of()));
+        return path.getWidth() == 0 || (isEmptyArray && !createsMissing)
+                ? root
+                : updateChild(root, path, 0, replacement, createsMissing);
     }
 
     private static Json updateChild(

@@ -1,8 +1,10 @@
 package dev.tidemark.sql.function;
 
 import com.google.re2j.Matcher;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.value.Texts;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,14 @@ final class PatternFunctions {
             defineMatchOperator(registry, "!" + name, test.negate());
         });
         List<String> optionalText = List.of("text");
+        for (String name : List.of("~~", "!~~")) {
+            registry.define(
+                    name + "(bytea,bytea):bool",
+                    (Bytes bytes, Bytes pattern) -> name.equals("~~")
+                            == LikePatterns.matchesPattern(
+                                    new String(bytes.getArray(), StandardCharsets.ISO_8859_1),
+                                    new String(pattern.getArray(), StandardCharsets.ISO_8859_1)));
+        }
         registry.define("like_escape(text,text):text", LikePatterns::replaceEscape);
         registry.defineWithOptional(
                 "similar_to_escape(text%s):text",

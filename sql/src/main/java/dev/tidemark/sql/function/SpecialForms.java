@@ -39,8 +39,8 @@ final class SpecialForms {
                 List<Expression> operands = arguments.stream()
                         .map(argument -> functions.coerceOperand(argument, type))
                         .toList();
-                yield functions.resolveFunction(
-                        "$" + name, List.of(new Expression.Tuple(operands, type.toArrayType())));
+                yield new Expression.Call(
+                        "$" + name + "(record)", List.of(new Expression.Tuple(operands, SqlType.RECORD)), type);
             }
             case "nullif" -> arguments.size() == 2 ? resolveNullIf(functions, first, arguments.getLast()) : null;
             case "current_setting" -> resolveSetting(functions, arguments);

@@ -14,8 +14,8 @@ final class SystemFunctions {
     private SystemFunctions() {}
 
     static void defineAll(FunctionRegistry registry) {
-        registry.define("$greatest(anyarray):anyelement", (Row operands) -> selectExtreme(operands, 1));
-        registry.define("$least(anyarray):anyelement", (Row operands) -> selectExtreme(operands, -1));
+        registry.define("$greatest(record):any", (Row operands) -> selectExtreme(operands, 1));
+        registry.define("$least(record):any", (Row operands) -> selectExtreme(operands, -1));
         registry.defineNullable(
                 NULL_IF + ":any",
                 arguments -> Values.compare(arguments.getNullable(0), arguments.getNullable(1)) == 0

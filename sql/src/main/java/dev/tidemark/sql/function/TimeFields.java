@@ -44,6 +44,26 @@ final class TimeFields {
         return result;
     }
 
+    /** Implements {@code date_part}, which sums whole seconds, fractions and the fields of an interval in floating point. */
+    static double extractFloat(String unit, Object value, TypeKind kind, ZoneId zone) {
+        if (value instanceof Interval interval && getField(unit, kind) == TimeField.EPOCH) {
+            long years = interval.months() / MONTHS_PER_YEAR;
+            long monthDays = (long) (interval.months() % MONTHS_PER_YEAR) * Intervals.DAYS_PER_MONTH;
+            return (double) interval.micros() / DateTimes.MICROS_PER_SECOND
+                    + years * SECONDS_PER_YEAR
+                    + monthDays * SECONDS_PER_DAY
+                    + interval.days() * SECONDS_PER_DAY;
+        }
+        BigDecimal exact = extractField(unit, value, kind, zone);
+        TimeField field = getField(unit, kind);
+        if (field == TimeField.SECOND || field == TimeField.MILLISECONDS) {
+            long micros = exact.unscaledValue().longValue();
+            long fraction = micros % DateTimes.MICROS_PER_SECOND;
+            return (double) (micros - fraction) / field.getMicros() + (double) fraction / field.getMicros();
+        }
+        return exact.doubleValue();
+    }
+
     private static long checkFinite(Object value) {
         if (DateTimes.isInfinite((Long) value)) {
             throw SqlException.createUnsupported("extracting a field from an infinite value");

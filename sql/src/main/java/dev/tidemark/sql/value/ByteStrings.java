@@ -1,8 +1,10 @@
 package dev.tidemark.sql.value;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.TypeKind;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -25,8 +27,11 @@ public final class ByteStrings {
 
     public static Bytes parseHex(String digits) {
         try {
-            return Bytes.wrap(
-                    HexFormat.of().parseHex(CharMatcher.anyOf(" \t\r\n").removeFrom(digits)));
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            Splitter.on(CharMatcher.anyOf(" \t\r\n"))
+                    .split(digits)
+                    .forEach(group -> bytes.writeBytes(HexFormat.of().parseHex(group)));
+            return Bytes.wrap(bytes.toByteArray());
         } catch (IllegalArgumentException e) {
             throw ValueErrors.createInvalidArgument("invalid hexadecimal data: " + ValueErrors.quoteInput(digits));
         }

@@ -33,15 +33,15 @@ final class DateTimeParser {
                     "(?<year>\\d{3,7})([-/.])(?<month>\\d{1,2}|[a-z]{3,9})\\2(?<day>\\d{1,2})",
                     "(?<month>\\d{1,2})([-/.])(?<day>\\d{1,2})\\2(?<year>\\d{2,7})",
                     "(?<year>\\d{4}|\\d{2})(?<month>\\d{2})(?<day>\\d{2})",
-                    MONTH_NAME + "[-\\s]+(?<day>\\d{1,2})[-,\\s]+(?<year>\\d{2,7})",
-                    "(?<day>\\d{1,2})[-\\s]+" + MONTH_NAME + "[-,\\s]+(?<year>\\d{2,7})")
-            .map(form -> Pattern.compile(form + "(?![\\d:])"))
+                    MONTH_NAME + "(?:-|\\s+)(?<day>\\d{1,2})(?:-|[,\\s]+)(?<year>\\d{2,7})",
+                    "(?<day>\\d{1,2})(?:-|\\s+)" + MONTH_NAME + "(?:-|[,\\s]+)(?<year>\\d{2,7})")
+            .map(form -> Pattern.compile(form + "(?![\\d:-])"))
             .toList();
     private static final Pattern TIME = Pattern.compile(
             "[\\s,]*t?(?:(\\d{1,2}):(\\d{1,2})(?::(\\d{1,2})(\\.\\d*)?)?|(\\d\\d)(\\d\\d)(\\d\\d)?(\\.\\d+)?)(?:\\s*([ap])m\\b)?");
     private static final Pattern ERA = Pattern.compile("\\s*(bc|ad)\\b");
     private static final Pattern OFFSET =
-            Pattern.compile("\\s*([+-])\\s*(\\d{1,2})(?::?(\\d\\d)(?::(\\d\\d))?)?(?![\\d:])");
+            Pattern.compile("\\s*([+-])\\s*(?!\\d{3,}:)(\\d{1,2})(?::?(\\d\\d)(?::(\\d\\d))?)?(?![\\d:])");
     private static final Pattern ZONE_NAME = Pattern.compile("\\s*([a-z][\\w/+:-]*)");
 
     private final String input;

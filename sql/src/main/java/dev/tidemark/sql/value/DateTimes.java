@@ -23,7 +23,7 @@ public final class DateTimes {
     /** 2000-01-01, from which the binary formats count. */
     static final long POSTGRES_EPOCH_DAY = 10_957;
 
-    static final long POSTGRES_EPOCH_MICROS = POSTGRES_EPOCH_DAY * MICROS_PER_DAY;
+    public static final long POSTGRES_EPOCH_MICROS = POSTGRES_EPOCH_DAY * MICROS_PER_DAY;
 
     private static final long MIN_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
     private static final long MAX_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 /** Parses one interval, in PostgreSQL's verbose form, the SQL standard form or the ISO 8601 form with designators. */
 final class IntervalParser {
     private static final int MAX_INPUT_LENGTH = 256;
-    private static final String NUMBER = "[+-]?\\s*(?:\\d+\\.?\\d*|\\.\\d+)";
+    private static final String NUMBER = "(?<![\\d.])[+-]?\\s*(?:\\d+(?:\\.\\d+)?|\\.\\d+)(?![\\d.-])";
     private static final Pattern TOKEN = Pattern.compile(
             "[\\s,@]*(?:(?<sign>[+-]?)(?:(?<clock>\\d+:\\d+(?::\\d+)?(?:\\.\\d*)?)|(?<years>\\d+)-(?<months>\\d+))|(?<amount>"
                     + NUMBER + ")\\s*(?!ago)(?<unit>[a-z]*)|(?<ago>ago$))");
@@ -46,7 +46,7 @@ final class IntervalParser {
             throw Intervals.createInfinite();
         }
         try {
-            return text.startsWith("P") ? parser.parseIso(text) : parser.parseVerbose(Ascii.toLowerCase(text));
+            return input.startsWith("P") ? parser.parseIso(input) : parser.parseVerbose(Ascii.toLowerCase(text));
         } catch (ArithmeticException e) {
             throw new SqlException(
                     SqlState.INTERVAL_FIELD_OVERFLOW,
@@ -75,7 +75,7 @@ final class IntervalParser {
     }
 
     private Interval parseVerbose(String text) {
-        Matcher matcher = TOKEN.matcher(text);
+        Matcher matcher = TOKEN.matcher(text).useTransparentBounds(true);
         for (int position = 0; position < text.length(); position = matcher.end()) {
             if (!matcher.region(position, text.length()).lookingAt()) {
                 throw createInvalidSyntax();

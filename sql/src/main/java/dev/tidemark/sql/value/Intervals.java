@@ -6,6 +6,7 @@ import com.google.common.math.LongMath;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.TypeKind;
+import dev.tidemark.core.Values;
 import java.time.LocalDate;
 import java.util.function.DoubleUnaryOperator;
 
@@ -39,6 +40,9 @@ public final class Intervals {
     }
 
     public static Interval multiply(Interval interval, double factor) {
+        if (Double.isInfinite(factor) && Values.compare(interval, ZERO) != 0) {
+            throw createInfinite();
+        }
         return scaleFields(interval, field -> field * factor);
     }
 
