@@ -1,0 +1,216 @@
+package dev.tidemark.log.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.log.LogStatus;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RejoinGateTest {
+    private static final Duration TIMEOUT = Duration.ofMillis(LogCluster.TIMEOUT_MILLIS);
+
+    @TempDir
+    Path directory;
+
+    enum DiskFault {
+        EMPTY,
+        OLD,
+        TRUNCATED,
+        CORRUPT
+    }
+
+    /**
+     * Entries that only {@code holder} still has: {@code lagging} never received them, and {@code damaged} acknowledged
+     * them and then lost them. Plain Raft lets those two elect a leader.
+     */
+    private record Scenario(NodeAddress holder, NodeAddress damaged, NodeAddress lagging, List<Long> acknowledged) {}
+
+    @ParameterizedTest
+    @EnumSource
+    void waitsForTheOnlyCopyOfAcknowledgedEntries(DiskFault fault) throws Exception {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            Scenario scenario = prepareScenario(cluster, fault);
+            RaftLog damagedLog = cluster.getReplica(scenario.damaged()).log();
+            Thread.sleep(3 * RaftNodeOptions.ELECTION_TIMEOUT_MILLIS);
+
+            assertThat(cluster.findLeader()).isEmpty();
+            LogCluster.waitUntil(
+                    "the status names the holder",
+                    () -> damagedLog.getStatus().waitingFor().equals(List.of(scenario.holder())));
+            assertThat(damagedLog.getStatus().role()).isEqualTo(LogStatus.Role.WAITING);
+
+            cluster.startReplica(scenario.holder());
+            assertAllReplicasHold(cluster, scenario.acknowledged());
+        }
+    }
+
+    /** The override turns the gate off, so this also shows the loss that the gate prevents. */
+    @Test
+    void overrideContinuesWithoutTheAbsentReplicasEntries() throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            Scenario scenario = prepareScenario(cluster, DiskFault.EMPTY);
+            cluster.startClient()
+                    .call(scenario.damaged(), RaftLog.OVERRIDE_REJOIN_GATE, Empty.INSTANCE, TIMEOUT.toMillis())
+                    .join();
+
+            List<Long> surviving = cluster.awaitConvergence().stateMachine().getTimestamps();
+            assertThat(surviving).isEqualTo(scenario.acknowledged().subList(0, 10));
+            cluster.startReplica(scenario.holder());
+            assertAllReplicasHold(cluster, surviving);
+        }
+    }
+
+    /** All three restart, and the first two that can form a majority both lack entries. */
+    @Test
+    void fullRestartRecoversFromTheMostUpToDateLog() throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            Scenario scenario = prepareScenario(cluster, DiskFault.OLD);
+            cluster.killAll();
+            cluster.startAll();
+            cluster.listRunningReplicas()
+                    .forEach(replica -> replica.log().awaitClusterId().join());
+            cluster.getNetwork().isolateNode(scenario.holder());
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(3 * RaftNodeOptions.ELECTION_TIMEOUT_MILLIS));
+
+            cluster.getNetwork().healPartitions();
+            assertAllReplicasHold(cluster, scenario.acknowledged());
+        }
+    }
+
+    @Test
+    void wipedMajorityDoesNotBootstrapAndNeedsAnOperator() throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            cluster.commitEntries(10, 10);
+            List<Long> timestamps = cluster.awaitConvergence().stateMachine().getTimestamps();
+            List<NodeAddress> wiped = cluster.getAddresses().subList(0, 2);
+            NodeAddress survivor = cluster.getAddresses().getLast();
+            cluster.killAll();
+            for (NodeAddress address : wiped) {
+                cluster.wipeDisk(address);
+                cluster.startReplica(address);
+            }
+            RaftLog wipedLog = cluster.getReplica(wiped.getFirst()).log();
+            LogCluster.waitUntil(
+                    "the status names the survivor",
+                    () -> wipedLog.getStatus().waitingFor().equals(List.of(survivor)));
+
+            RaftLog survivorLog = cluster.startReplica(survivor).log();
+            LogCluster.waitUntil(
+                    "the status names the wiped replicas",
+                    () -> survivorLog.getStatus().waitingFor().equals(wiped));
+            cluster.listRunningReplicas().forEach(replica -> replica.log().overrideRejoinGate());
+            assertAllReplicasHold(cluster, timestamps);
+        }
+    }
+
+    @Test
+    void soleReplicaWithACorruptEntryNeedsAnOperatorAndKeepsTheFiles() throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1).startAll()) {
+            NodeAddress address = cluster.getAddresses().getFirst();
+            for (int index = 0; index < 10; index++) {
+                cluster.commitEntries(1, 1000);
+            }
+            cluster.killAll();
+            damageSegments(cluster.getDirectory(address), DiskFault.CORRUPT);
+            cluster.startAll().killAll();
+
+            RaftLog log = cluster.startReplica(address).log();
+            LogCluster.waitUntil(
+                    "the status names the replica",
+                    () -> log.getStatus().waitingFor().contains(address));
+            log.overrideRejoinGate();
+            assertThat(cluster.awaitConvergence().stateMachine().getTimestamps())
+                    .hasSizeBetween(1, 9);
+            assertThat(cluster.getDirectory(address).resolve("quarantine")).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
+    void refusesTheDirectoryOfAnotherClusterOrReplica() throws IOException {
+        NodeAddress address = LogCluster.createAddress(0);
+        Path foreignDisk;
+        try (LogCluster other = new LogCluster(directory.resolve("other"), 3).startAll()) {
+            other.commitEntries(50, 10);
+            other.awaitConvergence();
+            other.killAll();
+            foreignDisk = other.getDirectory(address);
+        }
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            cluster.awaitConvergence();
+            cluster.killReplica(address);
+            cluster.restoreDisk(address, foreignDisk);
+            RaftLog log = cluster.startReplica(address).log();
+
+            assertThat(log.awaitClusterId())
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("belongs to cluster");
+            assertThat(log.getStatus().role()).isEqualTo(LogStatus.Role.REFUSED);
+
+            NodeAddress peer = LogCluster.createAddress(1);
+            cluster.killReplica(peer);
+            cluster.restoreDisk(peer, foreignDisk);
+            assertThatThrownBy(() -> cluster.startReplica(peer))
+                    .hasMessageContaining("belongs to log replica " + address);
+        }
+    }
+
+    private static Scenario prepareScenario(LogCluster cluster, DiskFault fault) throws IOException {
+        cluster.commitEntries(10, 100);
+        NodeAddress holder = cluster.awaitConvergence().address();
+        NodeAddress damaged = cluster.listOthers(holder).getFirst();
+        NodeAddress lagging = cluster.listOthers(holder).getLast();
+        cluster.killReplica(damaged);
+        Path oldDisk = cluster.backUpDisk(damaged);
+        cluster.startReplica(damaged);
+        cluster.awaitConvergence();
+
+        cluster.getNetwork().isolateNode(lagging);
+        for (int index = 0; index < 10; index++) {
+            cluster.commitEntries(10, 100);
+        }
+        List<Long> acknowledged = cluster.getReplica(holder).stateMachine().getTimestamps();
+        cluster.killReplica(holder);
+        cluster.killReplica(damaged);
+        switch (fault) {
+            case EMPTY -> cluster.wipeDisk(damaged);
+            case OLD -> cluster.restoreDisk(damaged, oldDisk);
+            case TRUNCATED, CORRUPT -> damageSegments(cluster.getDirectory(damaged), fault);
+        }
+        cluster.getNetwork().healPartitions();
+        cluster.startReplica(damaged);
+        assertThat(acknowledged).hasSize(110);
+        return new Scenario(holder, damaged, lagging, acknowledged);
+    }
+
+    private static void damageSegments(Path replicaDirectory, DiskFault fault) throws IOException {
+        int position = 8000;
+        for (Path file : MoreFiles.listFiles(replicaDirectory)) {
+            byte[] bytes = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
+            if (file.toString().endsWith(".segment") && bytes.length > position) {
+                bytes[position] ^= 1;
+                Files.write(file, fault == DiskFault.TRUNCATED ? Arrays.copyOf(bytes, position) : bytes);
+            }
+        }
+    }
+
+    private static void assertAllReplicasHold(LogCluster cluster, List<Long> timestamps) {
+        cluster.awaitConvergence();
+        assertThat(cluster.listRunningReplicas())
+                .allSatisfy(replica ->
+                        assertThat(replica.stateMachine().getTimestamps()).isEqualTo(timestamps));
+    }
+}
