@@ -23,4 +23,19 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Test classes start their own clusters, so one runs for every 8 cores. -->
+          <forkCount>0.125C</forkCount>
+          <systemPropertyVariables>
+            <tidemark.home>${maven.multiModuleProjectDirectory}</tidemark.home>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -180,6 +180,8 @@ public final class StoredTable implements DeltaTarget {
             case ACCUMULATION ->
                 LocalAggregate.createOptions(definition.primaryKey().size());
             case OUTCOMES -> new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.UNTIL_EXPIRY);
+            case VIEW_FRAGMENT ->
+                throw new IllegalArgumentException("view fragment " + definition.name() + " is not stored");
             case BASE, UNIQUE_KEYS, SYSTEM ->
                 new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
         };

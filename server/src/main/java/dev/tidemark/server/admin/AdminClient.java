@@ -1,0 +1,113 @@
+package dev.tidemark.server.admin;
+
+import com.google.common.base.Throwables;
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.control.ClusterReport;
+import dev.tidemark.commit.control.ControlProtocol;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.log.LeaderClient;
+import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.config.NodeConfig;
+import dev.tidemark.server.local.LocalNode;
+import dev.tidemark.server.node.NodeStatus;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.NettyTransport;
+import dev.tidemark.transport.NodeAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** Calls the nodes of one cluster from an operator's process. */
+public final class AdminClient implements AutoCloseable {
+    private static final long NODE_TIMEOUT_MILLIS = 1_000;
+
+    /** The first call also loads the networking and TLS code. */
+    private static final long FIRST_CALL_TIMEOUT_MILLIS = 2_500;
+
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(15);
+    private static final NodeAddress OWN_ADDRESS = new NodeAddress("admin", 0);
+
+    private final NettyTransport transport;
+    private final LeaderClient leader;
+    private volatile long nodeTimeoutMillis = FIRST_CALL_TIMEOUT_MILLIS;
+
+    /** {@code config} is that of any node. */
+    public AdminClient(NodeConfig config) {
+        transport = config.createTransport(OWN_ADDRESS, 1);
+        leader = new LeaderClient(transport, config::listKnownLogReplicas);
+    }
+
+    /** Calls all {@code targets} at once, and returns the responses of those that answer promptly. */
+    public <R> Map<NodeAddress, R> queryNodes(List<NodeAddress> targets, Endpoint<Empty, R> endpoint) {
+        Map<NodeAddress, R> responses = new ConcurrentHashMap<>();
+        targets.stream()
+                .map(target -> transport
+                        .call(target, endpoint, Empty.INSTANCE, nodeTimeoutMillis)
+                        .thenAccept(response -> responses.put(target, response))
+                        .exceptionally(unreachable -> null))
+                .toList()
+                .forEach(CompletableFuture::join);
+        nodeTimeoutMillis = NODE_TIMEOUT_MILLIS;
+        return responses;
+    }
+
+    public List<NodeSummary> describeNodes(List<LocalNode> nodes) {
+        List<NodeConfig> configs = nodes.stream().map(LocalNode::loadConfig).toList();
+        Map<NodeAddress, NodeStatus> statuses =
+                queryNodes(configs.stream().map(NodeConfig::address).toList(), NodeStatus.ENDPOINT);
+        return IntStream.range(0, nodes.size())
+                .mapToObj(index -> NodeSummary.describeLocal(
+                        nodes.get(index),
+                        configs.get(index),
+                        statuses.get(configs.get(index).address())))
+                .toList();
+    }
+
+    public ClusterReport getReport() {
+        return callLeader(ControlProtocol.GET_REPORT, Empty.INSTANCE);
+    }
+
+    public void assignRoles(int nodeId, Set<Topology.Role> roles) {
+        callLeader(ControlProtocol.ASSIGN_ROLES, new ControlProtocol.AssignRoles(nodeId, roles));
+    }
+
+    <Q, R> R callNode(NodeAddress target, Endpoint<Q, R> endpoint, Q request) {
+        try {
+            return transport
+                    .call(target, endpoint, request, LEADER_TIMEOUT.toMillis())
+                    .join();
+        } catch (CompletionException failure) {
+            throw new OperatorException("%s", Throwables.getRootCause(failure).getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+
+    /** Retries through a change of leader, so {@code request} must be idempotent. */
+    private <Q, R> R callLeader(Endpoint<Q, R> endpoint, Q request) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return leader.call(endpoint, request, FIRST_CALL_TIMEOUT_MILLIS).join();
+            } catch (CompletionException failure) {
+                if (failure.getCause() instanceof SqlException refusal) {
+                    throw new OperatorException("%s", refusal.getMessage());
+                }
+                if (System.nanoTime() - startNanos > LEADER_TIMEOUT.toNanos()) {
+                    throw new OperatorException(
+                            "%s; check 'tidemark cluster status'",
+                            Throwables.getRootCause(failure).getMessage());
+                }
+            }
+        }
+    }
+}

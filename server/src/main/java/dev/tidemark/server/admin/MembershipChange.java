@@ -1,0 +1,101 @@
+package dev.tidemark.server.admin;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.control.ClusterReport;
+import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.Polling;
+import dev.tidemark.server.local.LocalCluster;
+import dev.tidemark.server.local.LocalNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Follows the controller while it moves partitions and log replicas, and prints its progress. */
+public final class MembershipChange {
+    /** Copying takes as long as the data requires. The controller continues if the command is interrupted. */
+    private static final Duration TIMEOUT = Duration.ofDays(1);
+
+    private final AdminClient client;
+    private String lastProgress = "";
+
+    public MembershipChange(AdminClient client) {
+        this.client = client;
+    }
+
+    /** Defines and starts a node, and returns once the cluster has registered it. */
+    public LocalNode startNewNode(LocalCluster cluster, Set<Role> roles) throws IOException {
+        int id = 1
+                + Math.max(
+                        Collections.max(client.getReport().topology().nodes().keySet()),
+                        cluster.getNodes().getLast().id());
+        LocalNode node = cluster.addNode(id, roles);
+        LocalNode.launchAll(List.of(node));
+        followNode(id, report -> {
+            if (node.findProcess().isEmpty()) {
+                throw node.createExitError();
+            }
+            return report.topology().nodes().containsKey(id);
+        });
+        return node;
+    }
+
+    /** Returns when node {@code nodeId} has its share of the work. */
+    public void waitUntilJoined(int nodeId) {
+        followNode(nodeId, report -> {
+            Topology.Node node = report.topology().nodes().get(nodeId);
+            return node != null
+                    && (!node.roles().contains(Role.WORKER) || report.balanced())
+                    && (!node.roles().contains(Role.LOG) || report.logReplicas().contains(node.address()));
+        });
+    }
+
+    /** Takes all roles from node {@code nodeId}, and returns when other nodes have its work. */
+    public void drainNode(int nodeId) {
+        client.assignRoles(nodeId, Set.of());
+        followNode(
+                nodeId, report -> report.topology().listPartitions(nodeId).isEmpty() && !isLogReplica(report, nodeId));
+    }
+
+    private void followNode(int nodeId, Predicate<ClusterReport> isFinished) {
+        boolean finished = Polling.waitUntil(TIMEOUT, () -> {
+            ClusterReport report = client.getReport();
+            String progress = "node %d hosts %d partitions and is %s log replica; %s"
+                    .formatted(
+                            nodeId,
+                            report.topology().listPartitions(nodeId).size(),
+                            isLogReplica(report, nodeId) ? "a" : "no",
+                            describeReplicas(report));
+            if (!progress.equals(lastProgress)) {
+                System.err.println(progress);
+                lastProgress = progress;
+            }
+            return isFinished.test(report);
+        });
+        if (!finished) {
+            throw new OperatorException(
+                    "the change of node %d is still in progress; check 'tidemark cluster status'", nodeId);
+        }
+    }
+
+    static String describeReplicas(ClusterReport report) {
+        int replicaCount =
+                report.topology().replicas().stream().mapToInt(List::size).sum();
+        long servingCount = report.nodes().entrySet().stream()
+                .filter(entry -> entry.getValue().isLive())
+                .flatMap(entry -> report.topology().listPartitions(entry.getKey()).stream()
+                        .flatMap(partition -> entry.getValue().heartbeat().findPartition(partition).stream()))
+                .filter(PartitionStatus::isServing)
+                .count();
+        return "%d of %d partition replicas serve".formatted(servingCount, replicaCount);
+    }
+
+    private static boolean isLogReplica(ClusterReport report, int nodeId) {
+        Topology.Node node = report.topology().nodes().get(nodeId);
+        return node != null && report.logReplicas().contains(node.address());
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tidemark.server.admin;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.server.config.NodeConfig;
+import dev.tidemark.server.local.LocalNode;
+import dev.tidemark.server.node.NodeStatus;
+import dev.tidemark.transport.NodeAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node in the output of {@code cluster status}. The JSON names are an interface that scripts rely on. */
+public record NodeSummary(
+        int id,
+        @Nullable Long pid,
+        List<String> roles,
+        @JsonProperty("sql_port") @Nullable Integer sqlPort,
+        @JsonProperty("data_dir") @Nullable String dataDirectory,
+        @JsonProperty("log_leader") boolean logLeader,
+        NodeStatus.State state,
+        String host,
+        @JsonProperty("rpc_port") int rpcPort,
+        @JsonProperty("http_port") @Nullable Integer httpPort,
+        String detail) {
+    /** Describes a local node. {@code status} is null if it did not answer. */
+    static NodeSummary describeLocal(LocalNode node, NodeConfig config, @Nullable NodeStatus status) {
+        Long pid = node.findProcess().map(ProcessHandle::pid).orElse(null);
+        return new NodeSummary(
+                node.id(),
+                pid,
+                NodeConfig.formatRoles(config.roles()),
+                config.hasRole(Topology.Role.GATEWAY) ? config.sqlPort() : null,
+                config.dataDirectory().toString(),
+                status != null && status.logLeader(),
+                pid == null ? NodeStatus.State.STOPPED : status == null ? NodeStatus.State.UNREACHABLE : status.state(),
+                config.address().host(),
+                config.address().port(),
+                config.httpAddress().port(),
+                status == null ? "" : status.detail());
+    }
+
+    /** Describes a node that is known from the topology. {@code status} is null if it did not answer. */
+    static NodeSummary describeRemote(Topology.Node node, @Nullable NodeStatus status) {
+        List<String> roles = NodeConfig.formatRoles(node.roles());
+        NodeAddress address = node.address();
+        if (status == null) {
+            NodeStatus.State state = roles.isEmpty() ? NodeStatus.State.REMOVED : NodeStatus.State.UNREACHABLE;
+            return new NodeSummary(
+                    node.id(), null, roles, null, null, false, state, address.host(), address.port(), null, "");
+        }
+        return new NodeSummary(
+                node.id(),
+                status.pid(),
+                roles,
+                node.roles().contains(Topology.Role.GATEWAY) ? status.sqlPort() : null,
+                status.dataDirectory(),
+                status.logLeader(),
+                status.state(),
+                address.host(),
+                address.port(),
+                status.httpPort(),
+                status.detail());
+    }
+
+    NodeAddress getAddress() {
+        return new NodeAddress(host, rpcPort);
+    }
+
+    static String formatTable(List<NodeSummary> nodes) {
+        TextTable table = new TextTable("ID", "STATE", "ROLES", "HOST", "SQL PORT", "PID", "DETAIL");
+        nodes.forEach(node -> table.addRow(
+                node.id,
+                node.state.getLabel(),
+                String.join(",", node.roles).replace("log", node.logLeader ? "log(leader)" : "log"),
+                node.host,
+                node.sqlPort,
+                node.pid,
+                node.detail));
+        return table.format();
+    }
+}

@@ -1,0 +1,136 @@
+package dev.tidemark.server.config;
+
+import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.control.ControlOptions;
+import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.security.SecurityDirectory;
+import dev.tidemark.transport.NettyTransport;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.PeerOptions;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated settings of one node; {@link Setting} describes each.
+ *
+ * @param security null only if the node listens on loopback
+ */
+public record NodeConfig(
+        int id,
+        String clusterName,
+        Path dataDirectory,
+        Set<Role> roles,
+        NodeAddress address,
+        String bindHost,
+        int sqlPort,
+        NodeAddress httpAddress,
+        List<NodeAddress> initialLogReplicas,
+        List<NodeAddress> seeds,
+        Map<NodeAddress, NodeAddress> peerRoutes,
+        @Nullable SecurityDirectory security,
+        ControlOptions control,
+        int maxSessionCount,
+        @Nullable Path pidFile) {
+    private static final int MAX_PARTITION_COUNT = 1024;
+    private static final int MAX_REPLICATION_FACTOR = 7;
+
+    public static NodeConfig parse(Settings settings) {
+        String host = settings.getText(Setting.HOST);
+        String bindHost = settings.getText(Setting.BIND_HOST);
+        Path securityPath = settings.findPath(Setting.SECURITY_DIR);
+        if (securityPath == null) {
+            requireLoopback(settings, Setting.HOST);
+            requireLoopback(settings, Setting.BIND_HOST);
+        }
+        requireDistinctPorts(settings);
+        return new NodeConfig(
+                settings.getNumber(Setting.ID, 1, Short.MAX_VALUE),
+                settings.getText(Setting.CLUSTER_NAME),
+                Objects.requireNonNull(settings.findPath(Setting.DATA_DIR)),
+                Set.copyOf(settings.getList(Setting.ROLES, text -> Role.valueOf(text.toUpperCase(Locale.ROOT)))),
+                new NodeAddress(host, settings.getPort(Setting.RPC_PORT)),
+                bindHost.isEmpty() ? host : bindHost,
+                settings.getPort(Setting.SQL_PORT),
+                new NodeAddress(settings.getText(Setting.HTTP_HOST), settings.getPort(Setting.HTTP_PORT)),
+                settings.getList(Setting.LOG_REPLICAS, Settings::parseAddress),
+                settings.getList(Setting.SEEDS, Settings::parseAddress),
+                settings.getList(Setting.PEER_ROUTES, Settings::parseRoute).stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, last) -> last)),
+                securityPath == null ? null : new SecurityDirectory(securityPath),
+                parseControlOptions(settings),
+                settings.getNumber(Setting.MAX_SESSIONS, 1, Integer.MAX_VALUE),
+                settings.findPath(Setting.PID_FILE));
+    }
+
+    public static List<String> formatRoles(Collection<Role> roles) {
+        return roles.stream()
+                .sorted()
+                .map(role -> role.name().toLowerCase(Locale.ROOT))
+                .toList();
+    }
+
+    public boolean hasRole(Role role) {
+        return roles.contains(role);
+    }
+
+    /** Returns the configured addresses at which the search for the log leader starts. */
+    public List<NodeAddress> listKnownLogReplicas() {
+        return Stream.concat(initialLogReplicas.stream(), seeds.stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Creates a transport that identifies itself as {@code localAddress} and does not listen yet. */
+    public NettyTransport createTransport(NodeAddress localAddress, int threadCount) {
+        return new NettyTransport(
+                localAddress,
+                threadCount,
+                new PeerOptions(clusterName, security == null ? null : security.loadMutualTls(), peerRoutes));
+    }
+
+    private static ControlOptions parseControlOptions(Settings settings) {
+        return new ControlOptions(
+                settings.getNumber(Setting.INITIAL_WORKERS, 1, Short.MAX_VALUE),
+                settings.getNumber(Setting.PARTITIONS, 0, MAX_PARTITION_COUNT),
+                settings.getNumber(Setting.REPLICATION_FACTOR, 1, MAX_REPLICATION_FACTOR),
+                settings.getSeconds(Setting.WORKER_DOWN_SECONDS),
+                settings.getSeconds(Setting.HISTORY_RETENTION_SECONDS),
+                settings.getSeconds(Setting.OUTCOME_RETENTION_SECONDS));
+    }
+
+    private static void requireLoopback(Settings settings, Setting setting) {
+        String host = settings.getText(setting);
+        try {
+            if (!host.isEmpty()
+                    && !Stream.of(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress)) {
+                throw new OperatorException(
+                        "setting '%s' = '%s' is not a loopback address, which requires TLS and passwords; run 'tidemark"
+                                + " security init' and set 'security-dir' to this host's directory",
+                        setting.getKey(), host);
+            }
+        } catch (UnknownHostException unknown) {
+            throw settings.createError(setting, "cannot be resolved");
+        }
+    }
+
+    private static void requireDistinctPorts(Settings settings) {
+        Set<Integer> ports = new HashSet<>();
+        for (Setting setting : List.of(Setting.SQL_PORT, Setting.RPC_PORT, Setting.HTTP_PORT)) {
+            if (!ports.add(settings.getPort(setting))) {
+                throw settings.createError(setting, "is also another port of this node");
+            }
+        }
+    }
+}

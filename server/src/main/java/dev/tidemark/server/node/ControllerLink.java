@@ -1,0 +1,98 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.control.ControlProtocol;
+import dev.tidemark.commit.control.GatewayStatus;
+import dev.tidemark.commit.control.Heartbeat;
+import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.log.LeaderClient;
+import dev.tidemark.server.config.NodeConfig;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends a node's heartbeats, and keeps what the controller last answered. Any thread may read it. */
+final class ControllerLink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControllerLink.class);
+    private static final long CALL_TIMEOUT_MILLIS = 1_000;
+    private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final NodeConfig config;
+    private final LeaderClient leader;
+    private volatile Topology topology = Topology.UNINITIALIZED;
+    private volatile List<NodeAddress> logReplicas;
+    private volatile boolean available;
+    private volatile long lastResponseNanos = System.nanoTime() - CONTACT_TIMEOUT_NANOS;
+    private volatile String lastFailure = "no log leader has answered yet";
+
+    ControllerLink(NodeConfig config, Transport transport) {
+        this.config = config;
+        this.logReplicas = config.listKnownLogReplicas();
+        this.leader = new LeaderClient(transport, this::getLogReplicas);
+    }
+
+    LeaderClient getLeaderClient() {
+        return leader;
+    }
+
+    Topology getTopology() {
+        return topology;
+    }
+
+    List<NodeAddress> getLogReplicas() {
+        return logReplicas;
+    }
+
+    /** Returns why the cluster cannot serve SQL through this node, or null if it can. */
+    @Nullable
+    String findOutageReason() {
+        if (System.nanoTime() - lastResponseNanos >= CONTACT_TIMEOUT_NANOS) {
+            return lastFailure;
+        }
+        if (topology.getPartitionCount() == 0) {
+            return "waiting for " + config.control().initialWorkerCount() + " workers";
+        }
+        return available ? null : "a partition has no serving replica";
+    }
+
+    /** Sends one heartbeat and waits for the answer, which is null if none arrives. Called by one thread. */
+    Heartbeat.@Nullable Response sendHeartbeat(List<PartitionStatus> partitions, @Nullable GatewayStatus gateway) {
+        Topology.Node node = new Topology.Node(config.id(), config.address(), config.roles());
+        Heartbeat heartbeat = new Heartbeat(node, topology.version(), partitions, gateway);
+        try {
+            Heartbeat.Response response = leader.call(ControlProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT_MILLIS)
+                    .join();
+            if (response.topology() != null) {
+                adoptTopology(response.topology());
+            }
+            available = response.available();
+            lastResponseNanos = System.nanoTime();
+            return response;
+        } catch (CompletionException failure) {
+            String reason =
+                    String.valueOf(Objects.requireNonNull(failure.getCause()).getMessage());
+            if (!reason.equals(lastFailure)) {
+                LOGGER.info("the heartbeat failed: {}", reason);
+            }
+            lastFailure = reason;
+            return null;
+        }
+    }
+
+    private void adoptTopology(Topology next) {
+        Set<NodeAddress> addresses = new LinkedHashSet<>(config.listKnownLogReplicas());
+        next.nodes().values().forEach(node -> addresses.remove(node.address()));
+        next.listNodes(Role.LOG).forEach(node -> addresses.add(node.address()));
+        logReplicas = List.copyOf(addresses);
+        topology = next;
+    }
+}

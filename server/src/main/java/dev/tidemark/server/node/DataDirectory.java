@@ -1,0 +1,128 @@
+package dev.tidemark.server.node;
+
+import java.io.UncheckedIOException;
+import com.google.common.hash.Hashing;
+import dev.tidemark.server.AtomicFiles;
+import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's locked data directory. An identity file ties it to one node of one cluster. */
+final class DataDirectory implements AutoCloseable {
+    private static final int FORMAT_VERSION = 1;
+    private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
+    private static final String CHECKSUM_PREFIX = "crc32c=";
+
+    private final Path path;
+    private final ProcessLock lock;
+    private @Nullable String checkedLogId;
+
+    private DataDirectory(Path path, ProcessLock lock) {
+        this.path = path;
+        this.lock = lock;
+    }
+
+    static DataDirectory open(NodeConfig config) throws IOException {
+        DataDirectory directory = new DataDirectory(
+                config.dataDirectory(),
+                ProcessLock.acquire(config.dataDirectory().resolve("lock"), LOCK_TIMEOUT));
+        try {
+            directory.checkIdentity(config);
+        } catch (IOException | RuntimeException failure) {
+            directory.close();
+            throw failure;
+        }
+        return directory;
+    }
+
+    Path getLogDirectory() {
+        return path.resolve("log");
+    }
+
+    Path getWorkerDirectory() {
+        return path.resolve("worker");
+    }
+
+    /**
+     * Records the id of the log that the data derives from, and fails if it derives from another. That happens when all
+     * log replicas have lost their disks: the new log is empty, and rows from the old one must not reappear in it.
+     */
+    void checkLogId(String logId) {
+        if (logId.equals(checkedLogId)) {
+            return;
+        }
+        try {
+            Path file = path.resolve("log-id");
+            String stored = readVerified(file);
+            if (stored == null) {
+                AtomicFiles.write(file, appendChecksum(logId + "\n"));
+            } else if (!stored.strip().equals(logId)) {
+                throw new OperatorException(
+                        "setting 'data-dir' = '%s' holds data from the log %s, but the log replicas have founded the new log"
+                                + " %s; restore their disks, or empty this directory",
+                        path, stored.strip(), logId);
+            }
+            checkedLogId = logId;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    /**
+     * The identity is stored twice. Damage to one copy is then repaired, like damage to the rest of the directory, while
+     * data whose owner cannot be established is never used.
+     */
+    private void checkIdentity(NodeConfig config) throws IOException {
+        String expected = "format=%d\ncluster-name=%s\nid=%d\naddress=%s\n"
+                .formatted(FORMAT_VERSION, config.clusterName(), config.id(), config.address());
+        List<Path> copies = List.of(path.resolve("identity"), path.resolve("identity.copy"));
+        List<Path> invalidCopies = new ArrayList<>();
+        for (Path copy : copies) {
+            String stored = readVerified(copy);
+            if (stored == null) {
+                invalidCopies.add(copy);
+            } else if (!stored.equals(expected)) {
+                throw new OperatorException(
+                        "setting 'data-dir' = '%s' holds the data of [%s], but this node is [%s]; correct the settings or"
+                                + " use an empty directory",
+                        path,
+                        stored.strip().replace("\n", ", "),
+                        expected.strip().replace("\n", ", "));
+            }
+        }
+        if (invalidCopies.equals(copies) && (Files.exists(getLogDirectory()) || Files.exists(getWorkerDirectory()))) {
+            throw new OperatorException(
+                    "setting 'data-dir' = '%s' holds data without an intact identity file; empty the directory, and the"
+                            + " node will copy its data from the cluster",
+                    path);
+        }
+        for (Path copy : invalidCopies) {
+            AtomicFiles.write(copy, appendChecksum(expected));
+        }
+    }
+
+    private static @Nullable String readVerified(Path file) throws IOException {
+        if (!Files.exists(file)) {
+            return null;
+        }
+        String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        String contents = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM_PREFIX)));
+        return text.equals(appendChecksum(contents)) ? contents : null;
+    }
+
+    private static String appendChecksum(String contents) {
+        return contents + CHECKSUM_PREFIX + Hashing.crc32c().hashString(contents, StandardCharsets.UTF_8) + "\n";
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tidemark.server.node;
+
+import com.google.common.base.Ticker;
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.control.ClusterController;
+import dev.tidemark.commit.control.ControlledLog;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.sequencer.SequencerService;
+import dev.tidemark.core.FailStop;
+import dev.tidemark.log.LogOptions;
+import dev.tidemark.log.LogStatus;
+import dev.tidemark.log.raft.RaftLog;
+import dev.tidemark.server.config.NodeConfig;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** A log replica with the sequencer and the controller that run on it while it leads. */
+final class LogRole implements ControlledLog, AutoCloseable {
+    private final SequencerService sequencer;
+    private final RaftLog log;
+    private final ScheduledExecutorService controllerThread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("controller").daemon().factory());
+
+    LogRole(NodeConfig config, Path directory, Transport transport, MeterRegistry registry) {
+        sequencer = new SequencerService(transport, registry);
+        log = RaftLog.open(new LogOptions(directory, config.initialLogReplicas()), transport, sequencer, registry);
+        log.awaitClusterId().whenComplete((clusterId, failure) -> {
+            if (failure != null) {
+                FailStop.halt("setting 'data-dir' holds another cluster's log; use an empty directory", failure);
+            }
+        });
+        sequencer.start(log);
+        new ClusterController(config.control(), this, Ticker.systemTicker()).start(transport, controllerThread);
+    }
+
+    @Override
+    public boolean isLeading() {
+        return sequencer.isLeading();
+    }
+
+    @Override
+    public String getLogId() {
+        return Objects.requireNonNull(log.getStatus().clusterId());
+    }
+
+    @Override
+    public ClusterState getState() {
+        return sequencer.getState();
+    }
+
+    @Override
+    public CompletableFuture<?> propose(ControlRecord record) {
+        return sequencer.propose(record);
+    }
+
+    @Override
+    public List<NodeAddress> getReplicas() {
+        return log.getStatus().replicas();
+    }
+
+    @Override
+    public CompletableFuture<?> changeReplicas(List<NodeAddress> replicas) {
+        return log.changeReplicas(replicas);
+    }
+
+    void allowTruncation(long timestamp) {
+        log.allowTruncation(timestamp);
+    }
+
+    /** Returns why this replica does not count toward a majority, or null if it does. */
+    @Nullable
+    String findCatchUpReason() {
+        LogStatus status = log.getStatus();
+        return switch (status.role()) {
+            case LEADER, FOLLOWER -> null;
+            case CATCHING_UP -> "the log replica copies entries";
+            case STANDBY -> "the log replica is not a member";
+            case WAITING, REFUSED ->
+                status.waitReason() + (status.waitingFor().isEmpty() ? "" : "; waiting for " + status.waitingFor());
+        };
+    }
+
+    @Override
+    public void close() {
+        log.close();
+        sequencer.close();
+        controllerThread.shutdownNow();
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tidemark.server.node;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.core.FailStop;
+import dev.tidemark.server.config.NodeConfig;
+import dev.tidemark.server.config.Setting;
+import dev.tidemark.server.config.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tidemark node}. */
+@Command(
+        name = "node",
+        description = "Run one node until it receives SIGTERM. Flags override the configuration file.",
+        sortOptions = false,
+        modelTransformer = NodeCommand.SettingFlags.class)
+public final class NodeCommand implements Callable<Integer> {
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "a file of KEY=VALUE lines, with the flags below as keys")
+    private @Nullable Path configFile;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Settings settings = configFile == null ? new Settings() : Settings.load(configFile);
+        for (Setting setting : Setting.values()) {
+            String value = Objects.requireNonNull(spec)
+                    .findOption("--" + setting.getKey())
+                    .getValue();
+            if (value != null) {
+                settings.set(setting, value);
+            }
+        }
+        NodeConfig config = NodeConfig.parse(settings);
+        Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
+        Node node = new Node(config);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
+        new CountDownLatch(1).await();
+        return 0;
+    }
+
+    /** A virtual thread serves one session, but the node cannot work without any of its platform threads. */
+    private static void handleUncaughtException(Thread thread, Throwable failure) {
+        if (thread.isVirtual()) {
+            LoggerFactory.getLogger(NodeCommand.class).error("{} failed", thread, failure);
+        } else {
+            FailStop.halt("thread " + thread.getName() + " failed", failure);
+        }
+    }
+
+    /** Closing only shortens failover and recovery, so a component that does not close in time is abandoned. */
+    private static void stopNode(Node node) {
+        Thread closer = Thread.ofPlatform().daemon().name("close-node").start(node::close);
+        Uninterruptibles.joinUninterruptibly(closer, SHUTDOWN_TIMEOUT);
+    }
+
+    /** Adds a flag for each {@link Setting}. */
+    static final class SettingFlags implements IModelTransformer {
+        @Override
+        public CommandSpec transform(CommandSpec command) {
+            for (Setting setting : Setting.values()) {
+                String defaultValue = setting.getDefaultValue();
+                String note = defaultValue == null
+                        ? " (required)"
+                        : defaultValue.isEmpty() ? "" : " (default: " + defaultValue + ")";
+                command.addOption(OptionSpec.builder("--" + setting.getKey())
+                        .type(String.class)
+                        .paramLabel("VALUE")
+                        .description(setting.getDescription() + note)
+                        .build());
+            }
+            return command;
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import java.util.Locale;
+
+/**
+ * What a node says about itself. It needs no other node to answer.
+ *
+ * @param detail what the node is waiting for, or empty
+ */
+public record NodeStatus(
+        long pid, State state, String detail, boolean logLeader, int sqlPort, int httpPort, String dataDirectory) {
+    public static final Endpoint<Empty, NodeStatus> ENDPOINT =
+            Endpoint.of("node.get-status", Lane.CONTROL, Empty.class, NodeStatus.class);
+
+    /** The condition of a node. The last two are concluded by the caller. */
+    public enum State {
+        /** Not in contact with a log leader, or some partition has no serving replica. */
+        STARTING,
+        /** The cluster serves SQL, but this node's log or partitions are not yet current. */
+        CATCHING_UP,
+        SERVING,
+        /** Its partitions are moving to other nodes. */
+        DRAINING,
+        /** Drained; it can be stopped for good. */
+        REMOVED,
+        STOPPING,
+        UNREACHABLE,
+        STOPPED;
+
+        public String getLabel() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package dev.tidemark.server.local;
+
+import static dev.tidemark.commit.cluster.Topology.Role.GATEWAY;
+import static dev.tidemark.commit.cluster.Topology.Role.LOG;
+import static dev.tidemark.commit.cluster.Topology.Role.WORKER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.commit.cluster.Topology.Role;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class LayoutTest {
+    @Test
+    void givesEveryRoleToEachNodeOfASmallCluster() {
+        for (int nodeCount = 1; nodeCount <= 5; nodeCount++) {
+            assertThat(Layout.assignRoles(nodeCount, null, null, null))
+                    .hasSize(nodeCount)
+                    .containsOnly(EnumSet.allOf(Role.class));
+        }
+    }
+
+    @Test
+    void dedicatesNodesToTheLogOfALargeCluster() {
+        List<Set<Role>> layout = Layout.assignRoles(10, null, null, null);
+        assertThat(layout.getFirst()).containsOnly(GATEWAY);
+        assertThat(layout.subList(1, 7)).containsOnly(Set.of(GATEWAY, WORKER));
+        assertThat(layout.subList(7, 10)).containsOnly(Set.of(LOG));
+    }
+
+    @Test
+    void separatesAllRolesOnRequest() {
+        assertThat(Layout.assignRoles(7, 3, 3, 1))
+                .containsExactly(
+                        Set.of(GATEWAY),
+                        Set.of(WORKER),
+                        Set.of(WORKER),
+                        Set.of(WORKER),
+                        Set.of(LOG),
+                        Set.of(LOG),
+                        Set.of(LOG));
+        assertThatThrownBy(() -> Layout.assignRoles(8, 3, 3, 1)).hasMessageContaining("no role");
+        assertThatThrownBy(() -> Layout.assignRoles(3, 4, null, null)).hasMessageContaining("--log-replicas is 4");
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tidemark.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.server.config.NodeConfig;
+import dev.tidemark.server.config.Setting;
+import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.config.TestSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    @TempDir
+    Path path;
+
+    @BeforeEach
+    void createDataDirectory() throws IOException {
+        try (DataDirectory directory = open(TestSettings.create(path))) {
+            Files.createDirectory(directory.getLogDirectory());
+        }
+    }
+
+    @Test
+    void refusesTheDataOfAnotherClusterOrNode() {
+        assertThatThrownBy(() -> open(TestSettings.create(path).set(Setting.CLUSTER_NAME, "other")))
+                .hasMessageContainingAll("cluster-name=test", "cluster-name=other");
+        assertThatThrownBy(() -> open(TestSettings.create(path).set(Setting.ID, 2)))
+                .hasMessageContainingAll("id=1", "id=2");
+    }
+
+    @Test
+    void repairsOneDamagedCopyOfTheIdentity() throws IOException {
+        String intact = Files.readString(path.resolve("identity"));
+        Files.writeString(path.resolve("identity"), intact.replace("id=1", "id=3"));
+        open(TestSettings.create(path)).close();
+        assertThat(path.resolve("identity")).hasContent(intact);
+    }
+
+    @Test
+    void refusesDataWithoutAnIdentity() throws IOException {
+        Files.delete(path.resolve("identity"));
+        Files.writeString(path.resolve("identity.copy"), "format=");
+        assertThatThrownBy(() -> open(TestSettings.create(path))).hasMessageContaining("without an intact identity");
+    }
+
+    @Test
+    void refusesALogThatWasFoundedAgain() throws IOException {
+        try (DataDirectory directory = open(TestSettings.create(path))) {
+            directory.checkLogId("first");
+        }
+        try (DataDirectory directory = open(TestSettings.create(path))) {
+            assertThatThrownBy(() -> directory.checkLogId("second")).hasMessageContaining("holds data from the log first");
+            directory.checkLogId("first");
+        }
+    }
+
+    private static DataDirectory open(Settings settings) throws IOException {
+        return DataDirectory.open(NodeConfig.parse(settings));
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tidemark.systemtests;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.ObjectInputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ModuleOrderTest {
+    private static final List<String> PRODUCT_MODULES =
+            List.of("core", "sql", "dataflow", "transport", "log", "commit", "worker", "gateway", "server");
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.tidemark");
+
+    @Test
+    void modulesDependOnlyOnEarlierModules() {
+        for (int index = 0; index < PRODUCT_MODULES.size(); index++) {
+            List<String> laterModules = new ArrayList<>(PRODUCT_MODULES.subList(index + 1, PRODUCT_MODULES.size()));
+            laterModules.add("workload");
+            assertIndependent(PRODUCT_MODULES.get(index), laterModules);
+        }
+    }
+
+    @Test
+    void workloadIsAnOrdinaryClient() {
+        assertIndependent("workload", PRODUCT_MODULES);
+    }
+
+    @Test
+    void gatewayReachesWorkersOnlyThroughTheProtocol() {
+        assertIndependent("gateway", List.of("worker"));
+    }
+
+    @Test
+    void noClassUsesJavaDeserialization() {
+        noClasses()
+                .should()
+                .dependOnClassesThat()
+                .areAssignableTo(ObjectInputStream.class)
+                .check(CLASSES);
+    }
+
+    private static void assertIndependent(String module, List<String> otherModules) {
+        noClasses()
+                .that()
+                .resideInAPackage(getPackagePattern(module))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(otherModules.stream()
+                        .map(ModuleOrderTest::getPackagePattern)
+                        .toArray(String[]::new))
+                .check(CLASSES);
+    }
+
+    private static String getPackagePattern(String module) {
+        return "dev.tidemark." + module + "..";
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tidemark.systemtests.operations;
+
+import dev.tidemark.systemtests.fixture.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidemark.server.local.Layout;
+import dev.tidemark.server.local.LocalNode;
+import org.junit.jupiter.api.Test;
+class MembershipTest {
+    @Test
+    void replacesEveryFoundingNodeUnderLoad() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3)) {
+            assertThat(cluster.runClusterCommand("drain", 1).errorOutput()).contains("add a node first");
+            cluster.runClusterCommand("replace", 1).getSuccessfulOutput();
+            CounterLoad load = new CounterLoad(cluster, 4);
+            cluster.runClusterCommand("replace", 2).getSuccessfulOutput();
+            cluster.wipeNode(3);
+            cluster.runClusterCommand("replace", 3).getSuccessfulOutput();
+            load.stopAndVerify();
+            assertThat(cluster.getReport().topology().replicas()).allSatisfy(hosts -> assertThat(hosts).containsExactlyInAnyOrder(4, 5, 6));
+
+            cluster.killNodes(4, 5, 6);
+            cluster.startStoppedNodes();
+            cluster.wipeNode(5);
+            cluster.startStoppedNodes();
+            load.stopAndVerify();
+        }
+    }
+
+    @Test
+    void copiesThePartitionsOfAWorkerThatStaysDown() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3, "worker-down-seconds=5")) {
+            CounterLoad load = new CounterLoad(cluster, 1);
+            cluster.runClusterCommand("add-node", "--roles", "worker").getSuccessfulOutput();
+            assertThat(cluster.getReport().topology().listPartitions(4)).hasSize(9);
+            cluster.wipeNode(2);
+            TestCluster.waitUntil("node 2 hosts nothing", () -> cluster.getReport().topology().listPartitions(2).isEmpty());
+            assertThat(cluster.getReport().topology().replicas()).allSatisfy(hosts -> assertThat(hosts).containsExactlyInAnyOrder(1, 3, 4));
+            load.stopAndVerify();
+        }
+    }
+
+    @Test
+    void stopsAWorkerWhoseLogWasFoundedAgain() throws Exception {
+        try (TestCluster cluster = TestCluster.start(Layout.assignRoles(2, 1, 1, 1), false)) {
+            LocalNode worker = cluster.getLocalCluster().getNode(1);
+            cluster.wipeNode(2);
+            cluster.launchNode(2);
+            TestCluster.waitUntil("the worker exits", () -> worker.findProcess().isEmpty());
+            assertThat(worker.getLogFile()).content().contains("have founded the new log");
+        }
+    }
+}
