@@ -3,6 +3,7 @@ package dev.tidemark.gateway.monitor;
 import dev.tidemark.core.Row;
 import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.Progress;
+import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.SystemObject;
 import java.util.List;
 import java.util.function.Function;
@@ -30,7 +31,7 @@ final class SessionRelations {
         defineInterrupt(relations, "terminate_session", true);
         relations.defineRelation(
                 new SystemObject.Table(
-                        "pg_catalog", "pg_settings", SystemRelations.parseColumns("name text, setting text")),
+                        "pg_catalog", "pg_settings", ResultColumn.parseColumns("name text, setting text")),
                 request -> request.settings().listRows());
     }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.monitor;
 
-import com.google.common.base.Splitter;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -13,7 +12,8 @@ import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.UserDefinition;
-import dev.tidemark.sql.value.TypeNames;
+import dev.tidemark.sql.pgcatalog.CatalogTable;
+import dev.tidemark.sql.pgcatalog.PgCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +58,13 @@ public final class SystemRelations {
         new OutcomeRelations(coordinator).defineRelations(relations);
         new SessionRelations(directory).defineRelations(relations);
         new ClusterRelations(coordinator, leader, users).defineRelations(relations);
+        for (CatalogTable table : PgCatalog.createTables()) {
+            relations.defineRelation(
+                    table.definition(),
+                    request -> table.reader()
+                            .apply(users.includeInitialUser(coordinator.refreshCatalog(request.getCancellation()))));
+        }
+        PgCatalog.loadDefinitions().forEach(relations::defineObject);
         return relations;
     }
 
@@ -71,13 +78,14 @@ public final class SystemRelations {
 
     /** Defines a table in the schema {@code tidemark}. {@code columns} is a list such as {@code "id int4, name text"}. */
     void defineTable(String name, String columns, Function<Request, List<Row>> reader) {
-        defineRelation(new SystemObject.Table(SCHEMA, name, parseColumns(columns)), reader);
+        defineRelation(new SystemObject.Table(SCHEMA, name, ResultColumn.parseColumns(columns)), reader);
     }
 
     /** Defines a function of one text argument, as {@link #defineTable} does a table. */
     void defineFunction(String name, String columns, Function<Request, List<Row>> reader) {
         defineRelation(
-                new SystemObject.TableFunction(SCHEMA, name, List.of(SqlType.TEXT), parseColumns(columns)), reader);
+                new SystemObject.TableFunction(SCHEMA, name, List.of(SqlType.TEXT), ResultColumn.parseColumns(columns)),
+                reader);
     }
 
     void defineRelation(SystemObject object, Function<Request, List<Row>> reader) {
@@ -88,12 +96,6 @@ public final class SystemRelations {
     /** Defines a view or macro, which the planner expands. */
     void defineObject(SystemObject object) {
         objects.add(object);
-    }
-
-    static List<ResultColumn> parseColumns(String columns) {
-        return Splitter.on(", ").withKeyValueSeparator(' ').split(columns).entrySet().stream()
-                .map(column -> new ResultColumn(column.getKey(), TypeNames.resolveType(column.getValue(), List.of())))
-                .toList();
     }
 
     /** Returns the text of an enum constant in a view. */

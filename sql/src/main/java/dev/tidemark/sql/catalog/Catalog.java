@@ -1,10 +1,8 @@
 package dev.tidemark.sql.catalog;
 
-
-import dev.tidemark.sql.view.ViewFragment;
-
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.view.ViewFragment;
 import java.util.Map;
 
 /**
@@ -46,6 +44,7 @@ public record Catalog(
                 .flatMap(view -> view.listFragments().stream())
                 .filter(fragment -> fragment.table().id() == fragmentId)
                 .findFirst()
-                .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "materialized view fragment " + fragmentId + " does not exist"));
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_TABLE, "materialized view fragment " + fragmentId + " does not exist"));
     }
 }

@@ -1,7 +1,5 @@
 package dev.tidemark.sql.catalog;
 
-
-
 /** What the rows of a stored table mean. */
 public enum TableKind {
     /** A user's table. */

@@ -1,11 +1,11 @@
 package dev.tidemark.sql.catalog;
 
-
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A plain or materialized view. Other views in {@code plan} are expanded, down to the fragments of materialized ones.
  *
@@ -23,7 +23,13 @@ public record ViewDefinition(
         List<TableDefinition.Index> indexes,
         @Nullable List<ViewFragment> fragments) {
     public ViewDefinition(
-            int id, String name, boolean materialized, List<String> columnNames, String queryText, Plan plan, Set<Integer> dependencyIds) {
+            int id,
+            String name,
+            boolean materialized,
+            List<String> columnNames,
+            String queryText,
+            Plan plan,
+            Set<Integer> dependencyIds) {
         this(id, name, materialized, columnNames, queryText, plan, dependencyIds, List.of(), null);
     }
 
@@ -32,10 +38,12 @@ public record ViewDefinition(
     }
 
     public ViewDefinition withIndexes(List<TableDefinition.Index> newIndexes) {
-        return new ViewDefinition(id, name, materialized, columnNames, queryText, plan, dependencyIds, newIndexes, fragments);
+        return new ViewDefinition(
+                id, name, materialized, columnNames, queryText, plan, dependencyIds, newIndexes, fragments);
     }
 
     public ViewDefinition withStorage(Plan finishingPlan, List<ViewFragment> newFragments) {
-        return new ViewDefinition(id, name, materialized, columnNames, queryText, finishingPlan, dependencyIds, indexes, newFragments);
+        return new ViewDefinition(
+                id, name, materialized, columnNames, queryText, finishingPlan, dependencyIds, indexes, newFragments);
     }
 }

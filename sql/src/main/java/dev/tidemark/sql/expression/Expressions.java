@@ -1,7 +1,5 @@
 package dev.tidemark.sql.expression;
 
-
-
 import dev.tidemark.core.SqlType;
 import java.util.BitSet;
 import java.util.List;

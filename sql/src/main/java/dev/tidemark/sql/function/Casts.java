@@ -39,6 +39,11 @@ public final class Casts {
         return call.function().equals(EXPLICIT_CAST) || call.function().equals(ASSIGNMENT_CAST);
     }
 
+    /** Returns whether {@code call} is a cast that resolution or an assignment inserted. */
+    public static boolean isImplicitCast(Expression.Call call) {
+        return call.function().equals(ASSIGNMENT_CAST);
+    }
+
     static boolean isAllowed(SqlType source, SqlType target, CastContext context) {
         Rule rule = findRule(source, target);
         return rule != null && rule.context().compareTo(context) <= 0;

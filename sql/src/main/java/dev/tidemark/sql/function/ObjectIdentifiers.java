@@ -50,6 +50,7 @@ final class ObjectIdentifiers {
         Map<Long, String> names = switch (kind) {
             case REGCLASS -> ObjectIds.listRelationNames(catalog);
             case REGNAMESPACE -> ObjectIds.SCHEMA_NAMES;
+            case REGPROC -> Map.of(ObjectIds.ARRAY_INPUT_FUNCTION, "array_in");
             default -> Map.of();
         };
         Row objects = Row.of(names.entrySet().stream()

@@ -3,6 +3,7 @@ package dev.tidemark.sql.function;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.value.Texts;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,9 @@ public final class ObjectIds {
     public static final long PUBLIC_SCHEMA = 2200;
     public static final Map<Long, String> SCHEMA_NAMES = Map.of(
             CATALOG_SCHEMA, "pg_catalog", PUBLIC_SCHEMA, "public", 13_000L, "information_schema", 13_001L, "tidemark");
+    /** The OID of {@code array_in}, by which drivers recognize array types. */
+    public static final long ARRAY_INPUT_FUNCTION = 750;
+
     static final List<String> SEARCH_PATH = List.of("pg_catalog", "public");
 
     /** A primary key has no catalog id, so its index takes the id of its table plus this offset. */
@@ -62,7 +66,10 @@ public final class ObjectIds {
                 }
             }
         }
-        catalog.views().values().forEach(view -> names.put((long) view.id(), view.name()));
+        for (ViewDefinition view : catalog.views().values()) {
+            names.put((long) view.id(), view.name());
+            view.indexes().forEach(index -> names.put((long) index.id(), index.name()));
+        }
         names.replaceAll((_, name) -> Texts.quoteIdentifier(name));
         return names;
     }

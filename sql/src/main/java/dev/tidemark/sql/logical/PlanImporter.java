@@ -1,7 +1,5 @@
 package dev.tidemark.sql.logical;
 
-
-
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
@@ -45,7 +43,10 @@ public final class PlanImporter {
             }
             case Plan.ViewScan scan -> {
                 context.setViewCatalog(catalog);
-                yield importFilter(createSource(context.createScan(catalog.getFragment(scan.fragmentId()).table())), scan.filter());
+                yield importFilter(
+                        createSource(context.createScan(
+                                catalog.getFragment(scan.fragmentId()).table())),
+                        scan.filter());
             }
             case Plan.Filter filter -> importFilter(importPlan(filter.input()), filter.predicate());
             case Plan.Project project -> {

@@ -1,20 +1,17 @@
 package dev.tidemark.sql.logical;
 
-
-import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.TableKind;
-import dev.tidemark.sql.plan.AccessPath;
-import dev.tidemark.sql.plan.Plan;
-import org.jspecify.annotations.Nullable;
-
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -23,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates the column ids of one statement and bounds the work of planning it. Views, WITH queries and substitution can

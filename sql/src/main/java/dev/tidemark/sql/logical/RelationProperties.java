@@ -1,7 +1,5 @@
 package dev.tidemark.sql.logical;
 
-
-
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
@@ -33,7 +31,8 @@ public final class RelationProperties {
     public static boolean isUniqueOn(Relation relation, BitSet ids) {
         return switch (relation) {
             case Relation.Scan scan ->
-                !scan.table().primaryKey().isEmpty() && containsAll(ids, scan.getColumns(scan.table().primaryKey()));
+                !scan.table().primaryKey().isEmpty()
+                        && containsAll(ids, scan.getColumns(scan.table().primaryKey()));
             case Relation.Aggregate aggregate -> containsAll(ids, aggregate.keys());
             case Relation.Filter filter -> isUniqueOn(filter.input(), ids);
             case Relation.Extend extend -> isUniqueOn(extend.input(), ids);

@@ -1,7 +1,5 @@
 package dev.tidemark.sql.optimizer;
 
-
-
 import com.google.common.base.Verify;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
@@ -116,7 +114,8 @@ final class PlanEmitter {
     private Emitted emitScan(Relation.Scan scan, List<Expression> predicates) {
         Emitted layout = Emitted.of(UNIT, scan.columns());
         List<Plan> reads = AccessPathSelector.selectReads(scan, predicates).stream()
-                .map(read -> context.createScanPlan(scan.table(), read.path(), resolveConjunction(layout, read.predicates())))
+                .map(read -> context.createScanPlan(
+                        scan.table(), read.path(), resolveConjunction(layout, read.predicates())))
                 .toList();
         return new Emitted(reads.size() == 1 ? reads.getFirst() : new Plan.Union(reads), layout.bindings());
     }

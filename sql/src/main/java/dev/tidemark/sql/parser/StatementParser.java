@@ -1,6 +1,7 @@
 package dev.tidemark.sql.parser;
 
 import dev.tidemark.sql.parser.SqlParser.RootContext;
+import dev.tidemark.sql.pgcatalog.DriverQueries;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.QueryNode;
@@ -21,7 +22,7 @@ public final class StatementParser {
 
     /** Returns the statements of {@code text}, without the empty ones. An error in any of them fails the whole text. */
     public static List<ParsedStatement> parse(String text) {
-        StatementSplitter splitter = new StatementSplitter(text);
+        StatementSplitter splitter = new StatementSplitter(DriverQueries.rewriteQuery(text));
         List<ParsedStatement> statements = new ArrayList<>();
         for (List<Token> tokens = splitter.readStatement(); !tokens.isEmpty(); tokens = splitter.readStatement()) {
             statements.add(buildStatement(parseTokens(tokens)));

@@ -1,7 +1,5 @@
 package dev.tidemark.sql.plan;
 
-
-
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import java.util.List;
@@ -27,7 +25,13 @@ public sealed interface Plan {
      * @param rows the fragment's input rows, narrowed by the filter, from which the output can be computed instead
      * @param groupWidth the number of leading output columns that are also the leading columns of {@code rows}
      */
-    record ViewScan(int fragmentId, AccessPath access, @Nullable Expression filter, Plan rows, int groupWidth, List<SqlType> types)
+    record ViewScan(
+            int fragmentId,
+            AccessPath access,
+            @Nullable Expression filter,
+            Plan rows,
+            int groupWidth,
+            List<SqlType> types)
             implements Plan {}
 
     /** A relation that the gateway computes, such as a catalog table. {@code arguments} read no columns. */

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.plan;
 
-
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.Relations;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+
 /** Inspects and rewrites plan trees. The input of a {@link Plan.ViewScan} is the plan that computes its rows. */
 public final class Plans {
     private Plans() {}
@@ -40,10 +40,13 @@ public final class Plans {
     /** Returns the input column such that selecting on it is the same as selecting on the output {@code column}, or -1. */
     public static int findInputColumn(Plan plan, int column) {
         return switch (plan) {
-            case Plan.Project project -> Expressions.findColumn(project.expressions().get(column));
+            case Plan.Project project ->
+                Expressions.findColumn(project.expressions().get(column));
             case Plan.FlatMap flatMap -> column < flatMap.input().types().size() ? column : -1;
             case Plan.Aggregate aggregate ->
-                column < aggregate.keys().size() ? Expressions.findColumn(aggregate.keys().get(column)) : -1;
+                column < aggregate.keys().size()
+                        ? Expressions.findColumn(aggregate.keys().get(column))
+                        : -1;
             case Plan.TopK topK -> topK.groupColumns().contains(column) ? column : -1;
             case Plan.ViewScan scan -> column < scan.groupWidth() ? column : -1;
             case Plan.Filter _, Plan.Union _ -> column;
@@ -53,12 +56,18 @@ public final class Plans {
 
     /** Returns a copy of the root of {@code plan} with each input and each of its own expressions replaced. */
     public static Plan mapNode(Plan plan, UnaryOperator<Plan> inputs, UnaryOperator<Expression> expressions) {
-        UnaryOperator<List<Expression>> lists = list -> list.stream().map(expressions).toList();
+        UnaryOperator<List<Expression>> lists =
+                list -> list.stream().map(expressions).toList();
         return switch (plan) {
             case Plan.Input _ -> plan;
-            case Plan.Values values -> new Plan.Values(values.rows().stream().map(lists).toList(), values.types());
+            case Plan.Values values ->
+                new Plan.Values(values.rows().stream().map(lists).toList(), values.types());
             case Plan.Scan scan ->
-                new Plan.Scan(scan.tableId(), mapAccessPath(scan.access(), expressions), mapOptional(scan.filter(), expressions), scan.types());
+                new Plan.Scan(
+                        scan.tableId(),
+                        mapAccessPath(scan.access(), expressions),
+                        mapOptional(scan.filter(), expressions),
+                        scan.types());
             case Plan.ViewScan scan ->
                 new Plan.ViewScan(
                         scan.fragmentId(),
@@ -68,8 +77,10 @@ public final class Plans {
                         scan.groupWidth(),
                         scan.types());
             case Plan.SystemScan scan -> new Plan.SystemScan(scan.name(), lists.apply(scan.arguments()), scan.types());
-            case Plan.Filter filter -> new Plan.Filter(inputs.apply(filter.input()), expressions.apply(filter.predicate()));
-            case Plan.Project project -> new Plan.Project(inputs.apply(project.input()), lists.apply(project.expressions()));
+            case Plan.Filter filter ->
+                new Plan.Filter(inputs.apply(filter.input()), expressions.apply(filter.predicate()));
+            case Plan.Project project ->
+                new Plan.Project(inputs.apply(project.input()), lists.apply(project.expressions()));
             case Plan.FlatMap flatMap ->
                 new Plan.FlatMap(
                         inputs.apply(flatMap.input()),
@@ -79,12 +90,18 @@ public final class Plans {
                         flatMap.types());
             case Plan.Join join ->
                 new Plan.Join(
-                        join.kind(), inputs.apply(join.left()), inputs.apply(join.right()), join.keys(), mapOptional(join.residual(), expressions));
+                        join.kind(),
+                        inputs.apply(join.left()),
+                        inputs.apply(join.right()),
+                        join.keys(),
+                        mapOptional(join.residual(), expressions));
             case Plan.Aggregate aggregate ->
                 new Plan.Aggregate(
                         inputs.apply(aggregate.input()),
                         lists.apply(aggregate.keys()),
-                        aggregate.aggregates().stream().map(call -> Relations.mapCall(call, expressions)).toList());
+                        aggregate.aggregates().stream()
+                                .map(call -> Relations.mapCall(call, expressions))
+                                .toList());
             case Plan.TopK topK ->
                 new Plan.TopK(
                         inputs.apply(topK.input()),
@@ -92,7 +109,8 @@ public final class Plans {
                         topK.order(),
                         mapOptional(topK.limit(), expressions),
                         mapOptional(topK.offset(), expressions));
-            case Plan.Union union -> new Plan.Union(union.inputs().stream().map(inputs).toList());
+            case Plan.Union union ->
+                new Plan.Union(union.inputs().stream().map(inputs).toList());
             case Plan.Ordinal ordinal -> new Plan.Ordinal(inputs.apply(ordinal.input()), ordinal.sequenceId());
         };
     }
@@ -104,7 +122,9 @@ public final class Plans {
     private static AccessPath mapAccessPath(AccessPath path, UnaryOperator<Expression> mapper) {
         return switch (path) {
             case AccessPath.Full _ -> path;
-            case AccessPath.Equal equal -> new AccessPath.Equal(equal.columns(), equal.candidates().stream().map(mapper).toList());
+            case AccessPath.Equal equal ->
+                new AccessPath.Equal(
+                        equal.columns(), equal.candidates().stream().map(mapper).toList());
             case AccessPath.Range range ->
                 new AccessPath.Range(
                         range.columns(),
@@ -114,7 +134,8 @@ public final class Plans {
         };
     }
 
-    private static AccessPath.@Nullable Bound mapBound(AccessPath.@Nullable Bound bound, UnaryOperator<Expression> mapper) {
+    private static AccessPath.@Nullable Bound mapBound(
+            AccessPath.@Nullable Bound bound, UnaryOperator<Expression> mapper) {
         return bound == null ? null : new AccessPath.Bound(mapper.apply(bound.value()), bound.inclusive());
     }
 

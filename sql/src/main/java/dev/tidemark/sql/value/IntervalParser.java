@@ -97,13 +97,21 @@ final class IntervalParser {
             } else {
                 BigDecimal amount = new BigDecimal(CharMatcher.whitespace().removeFrom(matcher.group("amount")));
                 String unit = matcher.group("unit");
-                TimeField impliedField = matcher.end() == text.length() || text.startsWith("ago", matcher.end())
-                        ? TimeField.SECOND
-                        : TimeField.DAY;
-                addAmount(amount, unit.isEmpty() ? impliedField : getField(unit));
+                addAmount(amount, unit.isEmpty() ? getImpliedField(text.substring(matcher.end())) : getField(unit));
             }
         }
         return new Interval(months, days, micros);
+    }
+
+    /** A number without a unit counts seconds at the end of the input, and days before a clock or a number of hours. */
+    private TimeField getImpliedField(String remainder) {
+        if (remainder.isEmpty()) {
+            return TimeField.SECOND;
+        }
+        if (!remainder.matches("[+-]?\\d+(:|\\s*h).*")) {
+            throw createInvalidSyntax();
+        }
+        return TimeField.DAY;
     }
 
     /** Adds {@code h:m}, {@code h:m:s[.f]} or {@code m:s.f}. */

@@ -1,7 +1,5 @@
 package dev.tidemark.sql.view;
 
-
-import java.util.function.IntSupplier;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
@@ -17,8 +15,10 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /** Splits the plan of one materialized view into fragments and the plan that finishes them at read time. */
 final class FragmentPlanner {
     private final Catalog catalog;
@@ -114,8 +114,8 @@ final class FragmentPlanner {
         Plan rows = new Plan.Project(input, columns);
         int groupWidth = layout == null ? keys.size() : layout.groupWidth();
         int id = ids.getAsInt();
-        TableDefinition.Index copy =
-                new TableDefinition.Index(ids.getAsInt(), viewName, IntStream.range(0, groupWidth).boxed().toList());
+        TableDefinition.Index copy = new TableDefinition.Index(
+                ids.getAsInt(), viewName, IntStream.range(0, groupWidth).boxed().toList());
         fragments.add(new ViewFragment(
                 ViewFragment.createTable(id, viewName, types, List.of(), List.of(copy)),
                 rows,

@@ -1,12 +1,12 @@
 package dev.tidemark.sql.view;
 
-
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+
 /** Follows output columns of a plan down to the table or view fragment that an index must order by them. */
 final class KeyTracer {
     /** Some columns of the table or fragment {@code relationId}. */
@@ -33,7 +33,9 @@ final class KeyTracer {
             }
             default -> {
                 List<Integer> mapped = mapPrefix(columns, column -> Plans.findInputColumn(plan, column));
-                yield Plans.getInputs(plan).stream().flatMap(input -> traceColumns(input, mapped).stream()).toList();
+                yield Plans.getInputs(plan).stream()
+                        .flatMap(input -> traceColumns(input, mapped).stream())
+                        .toList();
             }
         };
     }
@@ -42,11 +44,17 @@ final class KeyTracer {
     static List<Target> listLookups(Plan plan) {
         List<Target> targets = new ArrayList<>();
         if (plan instanceof Plan.Join join) {
-            targets.addAll(traceColumns(join.left(), join.keys().stream().map(Plan.JoinKey::leftColumn).toList()));
-            targets.addAll(traceColumns(join.right(), join.keys().stream().map(Plan.JoinKey::rightColumn).toList()));
+            targets.addAll(traceColumns(
+                    join.left(),
+                    join.keys().stream().map(Plan.JoinKey::leftColumn).toList()));
+            targets.addAll(traceColumns(
+                    join.right(),
+                    join.keys().stream().map(Plan.JoinKey::rightColumn).toList()));
         } else if (plan instanceof Plan.TopK topK) {
-            List<Integer> leadingSortColumn = topK.order().stream().limit(1).map(SortKey::column).toList();
-            targets.addAll(traceColumns(topK.input(), topK.groupColumns().isEmpty() ? leadingSortColumn : topK.groupColumns()));
+            List<Integer> leadingSortColumn =
+                    topK.order().stream().limit(1).map(SortKey::column).toList();
+            targets.addAll(traceColumns(
+                    topK.input(), topK.groupColumns().isEmpty() ? leadingSortColumn : topK.groupColumns()));
         }
         if (!(plan instanceof Plan.ViewScan)) {
             Plans.getInputs(plan).forEach(input -> targets.addAll(listLookups(input)));
@@ -55,6 +63,10 @@ final class KeyTracer {
     }
 
     private static List<Integer> mapPrefix(List<Integer> columns, UnaryOperator<Integer> mapping) {
-        return columns.stream().map(mapping).takeWhile(column -> column >= 0).distinct().toList();
+        return columns.stream()
+                .map(mapping)
+                .takeWhile(column -> column >= 0)
+                .distinct()
+                .toList();
     }
 }

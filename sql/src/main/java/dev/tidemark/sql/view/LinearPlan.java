@@ -1,7 +1,5 @@
 package dev.tidemark.sql.view;
 
-
-
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.view;
 
-
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+
 /**
  * Derives the storage of materialized views from their definitions: fragments, their copies, and the indexes that
  * maintenance looks rows up by. Because all of it is derived, no DDL statement needs to know about it.
@@ -54,11 +54,17 @@ public final class MaterializedViews {
 
     private Catalog reconcile(StatementContext context) {
         views.replaceAll((_, view) -> view.materialized() && view.fragments() == null ? planView(view, context) : view);
-        views.values().forEach(view -> view.listFragments().forEach(fragment -> fragments.put(fragment.table().id(), fragment)));
+        views.values()
+                .forEach(view -> view.listFragments()
+                        .forEach(fragment -> fragments.put(fragment.table().id(), fragment)));
         views.values().stream().filter(ViewDefinition::materialized).forEach(this::collectRequiredKeys);
         fragments.replaceAll((_, fragment) -> fragment.withCopies(reconcileCopies(fragment)));
         views.replaceAll((_, view) -> view.materialized()
-                ? view.withStorage(view.plan(), view.listFragments().stream().map(fragment -> getFragment(fragment.table().id())).toList())
+                ? view.withStorage(
+                        view.plan(),
+                        view.listFragments().stream()
+                                .map(fragment -> getFragment(fragment.table().id()))
+                                .toList())
                 : view);
 
         Map<Integer, TableDefinition> tables = new TreeMap<>(catalog.tables());
@@ -69,7 +75,8 @@ public final class MaterializedViews {
                 fragment.table().indexes().forEach(copy -> tables.put(copy.id(), createCopyTable(fragment, copy)));
             }
         }
-        return new Catalog(catalog.version(), nextId, Map.copyOf(tables), Map.copyOf(views), catalog.users(), catalog.settings());
+        return new Catalog(
+                catalog.version(), nextId, Map.copyOf(tables), Map.copyOf(views), catalog.users(), catalog.settings());
     }
 
     private ViewDefinition planView(ViewDefinition view, StatementContext context) {
@@ -86,7 +93,8 @@ public final class MaterializedViews {
         for (TableDefinition.Index index : view.indexes()) {
             List<KeyTracer.Target> targets = KeyTracer.traceColumns(view.plan(), index.columns());
             if (targets.isEmpty()) {
-                throw SqlException.createUnsupported("an index on a materialized view that starts with an aggregated or limited column");
+                throw SqlException.createUnsupported(
+                        "an index on a materialized view that starts with an aggregated or limited column");
             }
             targets.forEach(target -> requireKey(target, true));
         }
@@ -103,14 +111,19 @@ public final class MaterializedViews {
     /** A change of a nested aggregate is computed by reading its changed groups. */
     private static List<KeyTracer.Target> listNestedGroups(Plan plan) {
         return plan instanceof Plan.ViewScan scan
-                ? KeyTracer.traceColumns(scan, IntStream.range(0, scan.groupWidth()).boxed().toList())
-                : Plans.getInputs(plan).stream().flatMap(input -> listNestedGroups(input).stream()).toList();
+                ? KeyTracer.traceColumns(
+                        scan, IntStream.range(0, scan.groupWidth()).boxed().toList())
+                : Plans.getInputs(plan).stream()
+                        .flatMap(input -> listNestedGroups(input).stream())
+                        .toList();
     }
 
     /** Without {@code exactOrder}, any index that starts with the first of the target's columns will do. */
     private void requireKey(KeyTracer.Target target, boolean exactOrder) {
         List<Integer> columns = exactOrder ? target.columns() : target.columns().subList(0, 1);
-        if (requiredKeys.computeIfAbsent(target.relationId(), _ -> new LinkedHashSet<>()).add(List.copyOf(columns))
+        if (requiredKeys
+                        .computeIfAbsent(target.relationId(), _ -> new LinkedHashSet<>())
+                        .add(List.copyOf(columns))
                 && target.isFragment()
                 && !getFragment(target.relationId()).local()) {
             requireInputKey(getFragment(target.relationId()), columns);
@@ -124,19 +137,25 @@ public final class MaterializedViews {
 
     private List<TableDefinition.Index> reconcileCopies(ViewFragment fragment) {
         List<TableDefinition.Index> copies = fragment.table().indexes();
-        return reconcileIndexes(fragment.table().id(), List.of(), copies.subList(0, 1), copies.subList(1, copies.size()));
+        return reconcileIndexes(
+                fragment.table().id(), List.of(), copies.subList(0, 1), copies.subList(1, copies.size()));
     }
 
     private TableDefinition reconcileTable(TableDefinition table) {
-        List<TableDefinition.Index> hidden =
-                table.indexes().stream().filter(index -> index.name().startsWith(HIDDEN_NAME_PREFIX)).toList();
-        List<TableDefinition.Index> declared = table.indexes().stream().filter(index -> !hidden.contains(index)).toList();
+        List<TableDefinition.Index> hidden = table.indexes().stream()
+                .filter(index -> index.name().startsWith(HIDDEN_NAME_PREFIX))
+                .toList();
+        List<TableDefinition.Index> declared = table.indexes().stream()
+                .filter(index -> !hidden.contains(index))
+                .toList();
         List<TableDefinition.LocalAccumulation> accumulations = new ArrayList<>();
         for (ViewFragment fragment : fragments.values()) {
             LinearPlan rows = LinearPlan.collapse(fragment.rows());
             if (rows.source() instanceof Plan.Scan scan && scan.tableId() == table.id()) {
-                fragment.table().indexes().forEach(copy -> accumulations.add(new TableDefinition.LocalAccumulation(
-                        copy.id(), fragment.createAccumulation(copy, rows.getFilter(), rows.outputs()))));
+                fragment.table()
+                        .indexes()
+                        .forEach(copy -> accumulations.add(new TableDefinition.LocalAccumulation(
+                                copy.id(), fragment.createAccumulation(copy, rows.getFilter(), rows.outputs()))));
             }
         }
         return new TableDefinition(
@@ -154,7 +173,10 @@ public final class MaterializedViews {
 
     /** Returns {@code declared} and a hidden index for each required key that they lack, taken from {@code hidden} if possible. */
     private List<TableDefinition.Index> reconcileIndexes(
-            int relationId, List<Integer> primaryKey, List<TableDefinition.Index> declared, List<TableDefinition.Index> hidden) {
+            int relationId,
+            List<Integer> primaryKey,
+            List<TableDefinition.Index> declared,
+            List<TableDefinition.Index> hidden) {
         List<TableDefinition.Index> indexes = new ArrayList<>(declared);
         for (List<Integer> columns : requiredKeys.getOrDefault(relationId, Set.of())) {
             Predicate<TableDefinition.Index> serves = index -> startsWith(index.columns(), columns);
@@ -176,9 +198,14 @@ public final class MaterializedViews {
 
     private static TableDefinition createCopyTable(ViewFragment fragment, TableDefinition.Index copy) {
         List<SqlType> rowTypes = fragment.rows().types();
-        List<SqlType> types = new ArrayList<>(fragment.getKeyOrder(copy).stream().map(rowTypes::get).toList());
+        List<SqlType> types = new ArrayList<>(
+                fragment.getKeyOrder(copy).stream().map(rowTypes::get).toList());
         types.addAll(Collections.nCopies(fragment.getAdditiveWidth() - fragment.keyWidth(), SqlType.RECORD));
         return ViewFragment.createTable(
-                copy.id(), HIDDEN_NAME_PREFIX + copy.id(), types, IntStream.range(0, fragment.keyWidth()).boxed().toList(), List.of());
+                copy.id(),
+                HIDDEN_NAME_PREFIX + copy.id(),
+                types,
+                IntStream.range(0, fragment.keyWidth()).boxed().toList(),
+                List.of());
     }
 }

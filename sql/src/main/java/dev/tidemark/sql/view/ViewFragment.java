@@ -1,6 +1,5 @@
 package dev.tidemark.sql.view;
 
-
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A part of a materialized view that is stored as additive rows and maintained incrementally.
  *
@@ -30,7 +30,11 @@ import org.jspecify.annotations.Nullable;
  * @param local whether the rows are linear in one table, whose replicas then maintain the copies
  */
 public record ViewFragment(
-        TableDefinition table, Plan rows, int keyWidth, @Nullable AggregateLayout layout, boolean local) {
+        TableDefinition table,
+        Plan rows,
+        int keyWidth,
+        @Nullable AggregateLayout layout,
+        boolean local) {
     /** Returns the number of leading output columns that are keys. */
     public int getGroupWidth() {
         return layout == null ? table.columns().size() : layout.groupWidth();
@@ -43,11 +47,15 @@ public record ViewFragment(
 
     /** Returns, for each key column of {@code copy}, its position among the keys of {@link #rows}. */
     public List<Integer> getKeyOrder(TableDefinition.Index copy) {
-        return Stream.concat(copy.columns().stream(), IntStream.range(0, keyWidth).boxed()).distinct().toList();
+        return Stream.concat(
+                        copy.columns().stream(), IntStream.range(0, keyWidth).boxed())
+                .distinct()
+                .toList();
     }
 
     /** Returns the accumulation of {@code copy} over the rows for which {@code columns} are the columns of {@link #rows}. */
-    public Accumulation createAccumulation(TableDefinition.Index copy, @Nullable Expression filter, List<Expression> columns) {
+    public Accumulation createAccumulation(
+            TableDefinition.Index copy, @Nullable Expression filter, List<Expression> columns) {
         return new Accumulation(
                 filter,
                 getKeyOrder(copy).stream().map(columns::get).toList(),
@@ -57,7 +65,8 @@ public record ViewFragment(
     /** Returns the conjuncts of {@code filter}, over the output, that select whole groups and cannot fail. */
     public List<Expression> selectKeyConjuncts(@Nullable Expression filter) {
         return Expressions.splitConjuncts(filter).stream()
-                .filter(conjunct -> Expressions.collectColumns(conjunct).length() <= getGroupWidth() && !LinearPlan.canFail(conjunct))
+                .filter(conjunct -> Expressions.collectColumns(conjunct).length() <= getGroupWidth()
+                        && !LinearPlan.canFail(conjunct))
                 .toList();
     }
 
@@ -76,7 +85,12 @@ public record ViewFragment(
     }
 
     ViewFragment withCopies(List<TableDefinition.Index> copies) {
-        return new ViewFragment(createTable(table.id(), table.name(), table.getColumnTypes(), List.of(), copies), rows, keyWidth, layout, local);
+        return new ViewFragment(
+                createTable(table.id(), table.name(), table.getColumnTypes(), List.of(), copies),
+                rows,
+                keyWidth,
+                layout,
+                local);
     }
 
     /** Returns a table that the system owns. It is stored only if it has a primary key. */
@@ -86,7 +100,9 @@ public record ViewFragment(
                 id,
                 name,
                 primaryKey.isEmpty() ? TableKind.VIEW_FRAGMENT : TableKind.ACCUMULATION,
-                IntStream.range(0, types.size()).mapToObj(index -> ColumnDefinition.of("column" + (index + 1), types.get(index))).toList(),
+                IntStream.range(0, types.size())
+                        .mapToObj(index -> ColumnDefinition.of("column" + (index + 1), types.get(index)))
+                        .toList(),
                 primaryKey,
                 name + "_pkey",
                 indexes,

@@ -1,0 +1,133 @@
+package dev.tidemark.sql.expression;
+
+import com.google.common.base.CharMatcher;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.function.Casts;
+import dev.tidemark.sql.function.OperatorResolver;
+import dev.tidemark.sql.function.TypeCategory;
+import dev.tidemark.sql.value.Texts;
+import dev.tidemark.sql.value.ValueFormats;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Prints a bound expression as SQL, for people to read. Hidden arguments and casts that the user did not write are omitted. */
+public final class ExpressionPrinter {
+    private final IntFunction<String> columnNames;
+
+    private ExpressionPrinter(IntFunction<String> columnNames) {
+        this.columnNames = columnNames;
+    }
+
+    /** {@code columnNames} returns the SQL text of the input column with a given index. */
+    public static String printExpression(Expression expression, IntFunction<String> columnNames) {
+        return new ExpressionPrinter(columnNames).printNode(expression);
+    }
+
+    private String printNode(Expression node) {
+        return switch (node) {
+            case Expression.Column column -> columnNames.apply(column.index());
+            case Expression.Constant constant -> printConstant(constant);
+            case Expression.Parameter parameter -> "$" + (parameter.index() + 1);
+            case Expression.Call call -> printCall(call);
+            case Expression.Comparison comparison ->
+                joinOperands(OperatorResolver.getSymbol(comparison.operator()), Expressions.getChildren(node));
+            case Expression.AnyComparison comparison ->
+                printOperand(comparison.left()) + " " + OperatorResolver.getSymbol(comparison.operator()) + " ANY ("
+                        + printNode(comparison.array()) + ")";
+            case Expression.IsNull test -> printOperand(test.operand()) + " IS NULL";
+            case Expression.Not(Expression.IsNull test) -> printOperand(test.operand()) + " IS NOT NULL";
+            case Expression.Not not -> "NOT " + printOperand(not.operand());
+            case Expression.And and -> joinConditions(" AND ", and.operands());
+            case Expression.Or or -> joinConditions(" OR ", or.operands());
+            case Expression.Case choice ->
+                IntStream.range(0, choice.conditions().size())
+                        .mapToObj(index ->
+                                " WHEN " + printNode(choice.conditions().get(index)) + " THEN "
+                                        + printNode(choice.results().get(index)))
+                        .collect(Collectors.joining("", "CASE", " ELSE " + printNode(choice.otherwise()) + " END"));
+            case Expression.Coalesce coalesce -> "COALESCE(" + printList(coalesce.operands()) + ")";
+            case Expression.Tuple tuple ->
+                tuple.type().isArray()
+                        ? "ARRAY[" + printList(tuple.elements()) + "]"
+                        : "ROW(" + printList(tuple.elements()) + ")";
+            case Expression.Raise raise ->
+                "error(" + Texts.quoteLiteral(raise.error().message()) + ")";
+            default -> node.toString();
+        };
+    }
+
+    private static String printConstant(Expression.Constant constant) {
+        Object value = constant.value();
+        if (value == null) {
+            return "NULL";
+        }
+        SqlType type = constant.type().withoutModifiers();
+        if (value instanceof Boolean || type.kind() == TypeKind.RECORD) {
+            return value.toString();
+        }
+        String text = ValueFormats.formatText(value, type, ZoneOffset.UTC);
+        return value instanceof Number number
+                        && Double.isFinite(number.doubleValue())
+                        && TypeCategory.getCategory(type) == TypeCategory.NUMBER
+                ? text
+                : Texts.quoteLiteral(text) + "::" + type;
+    }
+
+    private String printCall(Expression.Call call) {
+        if (call.equals(Intrinsics.NOW)) {
+            return "now()";
+        }
+        if (isImplicitCast(call)) {
+            return printNode(call.arguments().getFirst());
+        }
+        if (Casts.isCast(call)) {
+            return printOperand(call.arguments().getFirst()) + "::" + call.type();
+        }
+        String function = call.function();
+        int nameLength = function.contains("(") ? function.indexOf('(') : function.length();
+        List<Expression> arguments = call.arguments()
+                .subList(0, call.arguments().size() - CharMatcher.is('$').countIn(function.substring(nameLength)));
+        String name = CharMatcher.is('$').trimLeadingFrom(function.substring(0, nameLength));
+        if (isOperator(call)) {
+            return arguments.size() == 1
+                    ? name + " " + printOperand(arguments.getFirst())
+                    : joinOperands(name, arguments);
+        }
+        return name + "(" + printList(arguments) + ")";
+    }
+
+    private static boolean isImplicitCast(Expression.Call call) {
+        return call.function().equals(Intrinsics.RELABEL) || Casts.isImplicitCast(call);
+    }
+
+    private static boolean isOperator(Expression.Call call) {
+        return !Character.isJavaIdentifierStart(call.function().charAt(0));
+    }
+
+    private String printOperand(Expression operand) {
+        if (operand instanceof Expression.Call call && isImplicitCast(call)) {
+            return printOperand(call.arguments().getFirst());
+        }
+        boolean needsParentheses = operand instanceof Expression.Condition
+                || (operand instanceof Expression.Call call && isOperator(call));
+        return needsParentheses ? "(" + printNode(operand) + ")" : printNode(operand);
+    }
+
+    private String joinOperands(String operator, List<Expression> operands) {
+        return operands.stream().map(this::printOperand).collect(Collectors.joining(" " + operator + " "));
+    }
+
+    private String joinConditions(String connective, List<Expression> operands) {
+        return operands.stream()
+                .map(operand -> operand instanceof Expression.Or ? printOperand(operand) : printNode(operand))
+                .collect(Collectors.joining(connective));
+    }
+
+    private String printList(List<Expression> elements) {
+        return elements.stream().map(this::printNode).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tidemark.sql.pgcatalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * Rewrites the catalog queries of drivers that use SQL which Tidemark lacks: a recursive CTE, a window function, or a field
+ * of a record. Each replacement gives the same rows, because there are no domains, composite types or dropped columns.
+ * A query is recognized by how it starts, so the same text inside a user's literal is never changed.
+ */
+public final class DriverQueries {
+    private static final String ASYNCPG_TYPES = """
+            SELECT t.oid, 'pg_catalog'::name AS ns, t.typname AS name, t.typtype AS kind, NULL::oid AS basetype, t.typelem AS elemtype,
+                CASE WHEN t.typelem <> 0 THEN t.typdelim END AS elemdelim, NULL::oid AS range_subtype, NULL::oid[] AS attrtypoids,
+                NULL::text[] AS attrnames, CASE WHEN t.oid = requested.oid THEN 0 ELSE 1 END AS depth, NULL::text AS basetype_name,
+                t.typelem::regtype::text AS elemtype_name, NULL::text AS range_subtype_name
+            FROM pg_catalog.pg_type requested JOIN pg_catalog.pg_type t ON t.oid IN (requested.oid, requested.typelem)
+            WHERE requested.oid = ANY ($1::oid[])
+            ORDER BY depth DESC""";
+    private static final String EXPAND = "information_schema._pg_expandarray";
+    private static final List<Rewrite> REWRITES = List.of(
+            // pgJDBC: getColumns, getPrimaryKeys, getIndexInfo and getBestRowIdentifier.
+            new Rewrite(
+                    "SELECT \\* FROM \\(SELECT (current_database\\(\\) AS current_database, )?n.nspname,c.relname,a.attname,",
+                    Map.of("row_number() OVER (PARTITION BY a.attrelid ORDER BY a.attnum)", "a.attnum::int8")),
+            new Rewrite(
+                    "SELECT\\s+result.TABLE_CAT\\b",
+                    Map.of(
+                            "(" + EXPAND + "(con.conkey)).n",
+                            "array_position(con.conkey, a.attnum)",
+                            EXPAND + "(con.conkey) AS KEYS",
+                            "unnest(con.conkey) AS KEYS",
+                            "(" + EXPAND + "(i.indkey)).n",
+                            "array_position(i.indkey, a.attnum)",
+                            EXPAND + "(i.indkey) AS KEYS",
+                            "unnest(i.indkey) AS KEYS",
+                            "(result.KEYS).x",
+                            "result.KEYS")),
+            new Rewrite(
+                    "SELECT\\s+tmp.TABLE_CAT\\b",
+                    Map.of("(" + EXPAND + "(i.indkey)).n", "generate_series(1, i.indnatts)")),
+            new Rewrite(
+                    "SELECT a.attname, a.atttypid, atttypmod FROM pg_catalog.pg_class ct\\b",
+                    Map.of(EXPAND + "(i.indkey) AS keys", "unnest(i.indkey) AS keys", "(i.keys).x", "i.keys")));
+
+    private record Rewrite(Pattern start, Map<String, String> replacements) {
+        Rewrite(String start, Map<String, String> replacements) {
+            this(Pattern.compile(start), replacements);
+        }
+    }
+
+    private DriverQueries() {}
+
+    /** Returns {@code text} itself unless it is one of the known queries. */
+    public static String rewriteQuery(String text) {
+        if (text.startsWith("WITH RECURSIVE typeinfo_tree(") && text.contains("pg_catalog.pg_type AS t")) {
+            return ASYNCPG_TYPES;
+        }
+        String result = text;
+        for (Rewrite rewrite : REWRITES) {
+            if (rewrite.start.matcher(text).lookingAt()) {
+                for (Map.Entry<String, String> replacement : rewrite.replacements.entrySet()) {
+                    result = result.replaceFirst(Pattern.quote(replacement.getKey()), replacement.getValue());
+                }
+            }
+        }
+        return result;
+    }
+}

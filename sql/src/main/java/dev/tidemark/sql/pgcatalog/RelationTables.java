@@ -1,0 +1,209 @@
+package dev.tidemark.sql.pgcatalog;
+
+import static dev.tidemark.sql.pgcatalog.CatalogTable.defineTable;
+import static dev.tidemark.sql.pgcatalog.CatalogTable.listValues;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.ExpressionPrinter;
+import dev.tidemark.sql.function.ObjectIds;
+import dev.tidemark.sql.value.Texts;
+import dev.tidemark.sql.value.TypeNames;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog tables that describe users' relations, columns, indexes and constraints. */
+final class RelationTables {
+    /** Constraints have no catalog ids, so they are numbered from this OID in each read. */
+    private static final long FIRST_CONSTRAINT_OID = 2_000_000_000L;
+
+    private RelationTables() {}
+
+    static List<CatalogTable> createTables() {
+        return List.of(
+                defineTable(
+                        "pg_class",
+                        "oid oid, relname name, relnamespace oid, relkind \"char\", relam oid, relnatts int2, relchecks int2, relhasindex bool",
+                        """
+                        relowner oid=10, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1,
+                        reltoastrelid oid=0, relisshared bool=f, relpersistence "char"=p, relhasrules bool=f, relhastriggers bool=f, relhassubclass bool=f,
+                        relrowsecurity bool=f, relforcerowsecurity bool=f, relispopulated bool=t, relreplident "char"=d, relispartition bool=f,
+                        relacl _text, reloptions _text, relpartbound text""",
+                        catalog -> UserRelation.listRelations(catalog).map(RelationTables::describeRelation)),
+                defineTable(
+                        "pg_attribute",
+                        "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attndims int2, attnotnull bool, atthasdef bool, attidentity \"char\"",
+                        """
+                        attgenerated "char"=, attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attcollation oid=0, attstorage "char"=p,
+                        attcompression "char"=, attstattarget int2, attacl _text, attoptions _text, attfdwoptions _text""",
+                        catalog -> describeColumns(catalog, RelationTables::describeAttribute)),
+                defineTable(
+                        "pg_attrdef",
+                        "adrelid oid, adnum int2, adbin text",
+                        "",
+                        catalog -> describeColumns(catalog, RelationTables::describeDefault)
+                                .filter(values -> values[2] != null)),
+                defineTable(
+                        "pg_index",
+                        "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool, indkey int2vector, indoption int2vector",
+                        """
+                        indnullsnotdistinct bool=f, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool=t, indisready bool=t,
+                        indislive bool=t, indisreplident bool=f, indexprs text, indpred text""",
+                        catalog -> UserRelation.listRelations(catalog)
+                                .flatMap(relation ->
+                                        relation.indexes().stream().map(index -> describeIndex(relation, index)))),
+                defineTable(
+                        "pg_constraint",
+                        "oid oid, conname name, contype \"char\", conrelid oid, conindid oid, conkey _int2, conbin text",
+                        """
+                        connamespace oid=2200, condeferrable bool=f, condeferred bool=f, conenforced bool=t, convalidated bool=t, contypid oid=0, conparentid oid=0,
+                        confrelid oid=0, confupdtype "char"=, confdeltype "char"=, confmatchtype "char"=, conislocal bool=t, coninhcount int2=0,
+                        connoinherit bool=f, conperiod bool=f, confkey _int2""",
+                        catalog -> listConstraints(catalog).stream().map(Constraint::describeConstraint)),
+                defineTable(
+                        PgCatalog.DEFINITIONS_TABLE,
+                        "objid oid, objsubid int4, definition text, prettydefinition text",
+                        "",
+                        RelationTables::listDefinitions));
+    }
+
+    private record Constraint(
+            long oid,
+            String name,
+            String kind,
+            long relationOid,
+            long indexOid,
+            @Nullable Row key,
+            @Nullable String predicateText,
+            String definition) {
+        @Nullable
+        Object[] describeConstraint() {
+            return listValues(oid, name, kind, relationOid, indexOid, key, predicateText);
+        }
+    }
+
+    private static @Nullable Object[] describeRelation(UserRelation relation) {
+        long accessMethod = switch (relation.kind()) {
+            case "v" -> 0;
+            case "i" -> ServerTables.INDEX_ACCESS_METHOD;
+            default -> ServerTables.TABLE_ACCESS_METHOD;
+        };
+        return listValues(
+                relation.oid(),
+                relation.name(),
+                ObjectIds.PUBLIC_SCHEMA,
+                relation.kind(),
+                accessMethod,
+                relation.columns().size(),
+                relation.checks().size(),
+                !relation.indexes().isEmpty());
+    }
+
+    private static Stream<@Nullable Object[]> describeColumns(
+            Catalog catalog, BiFunction<UserRelation, Integer, @Nullable Object[]> describer) {
+        return UserRelation.listRelations(catalog)
+                .flatMap(relation -> IntStream.range(0, relation.columns().size())
+                        .mapToObj(index -> describer.apply(relation, index)));
+    }
+
+    private static @Nullable Object[] describeAttribute(UserRelation relation, int index) {
+        ColumnDefinition column = relation.columns().get(index);
+        SqlType type = column.type();
+        String identity = column.sequenceId() == null ? "" : column.generatedAlways() ? "a" : "d";
+        return listValues(
+                relation.oid(),
+                column.name(),
+                type.getOid(),
+                ServerTables.getLength(type),
+                index + 1,
+                TypeNames.getTypeModifier(type),
+                type.isArray() ? 1 : 0,
+                column.notNull(),
+                column.defaultValue() != null,
+                identity);
+    }
+
+    private static @Nullable Object[] describeDefault(UserRelation relation, int index) {
+        Expression value = relation.columns().get(index).defaultValue();
+        return listValues(
+                relation.oid(), index + 1, value == null ? null : ExpressionPrinter.printExpression(value, _ -> "?"));
+    }
+
+    private static @Nullable Object[] describeIndex(UserRelation relation, UserRelation.Index index) {
+        int width = index.columns().size();
+        return listValues(
+                index.oid(),
+                relation.oid(),
+                width,
+                width,
+                index.isUnique(),
+                index.isPrimary(),
+                relation.getKey(index),
+                Row.of(Collections.nCopies(width, 0L).toArray()));
+    }
+
+    private static List<Constraint> listConstraints(Catalog catalog) {
+        List<Constraint> constraints = new ArrayList<>();
+        for (UserRelation relation : UserRelation.listRelations(catalog).toList()) {
+            for (UserRelation.Index index : relation.indexes()) {
+                if (index.isUnique()) {
+                    constraints.add(new Constraint(
+                            FIRST_CONSTRAINT_OID + constraints.size(),
+                            index.name(),
+                            index.isPrimary() ? "p" : "u",
+                            relation.oid(),
+                            index.oid(),
+                            relation.getKey(index),
+                            null,
+                            (index.isPrimary() ? "PRIMARY KEY " : "UNIQUE ") + index.formatColumns()));
+                }
+            }
+            for (UserRelation.Check check : relation.checks()) {
+                constraints.add(new Constraint(
+                        FIRST_CONSTRAINT_OID + constraints.size(),
+                        check.name(),
+                        "c",
+                        relation.oid(),
+                        0,
+                        null,
+                        check.predicateText(),
+                        "CHECK (" + check.predicateText() + ")"));
+            }
+        }
+        return constraints;
+    }
+
+    /** Lists the SQL text of each view, constraint and index, and with a positive {@code objsubid} that of each index column. */
+    private static Stream<@Nullable Object[]> listDefinitions(Catalog catalog) {
+        Stream.Builder<@Nullable Object[]> rows = Stream.builder();
+        catalog.views()
+                .values()
+                .forEach(view ->
+                        rows.add(listValues(view.id(), 0, " " + view.queryText() + ";", " " + view.queryText() + ";")));
+        listConstraints(catalog)
+                .forEach(constraint ->
+                        rows.add(listValues(constraint.oid, 0, constraint.definition, constraint.definition)));
+        for (UserRelation relation : UserRelation.listRelations(catalog).toList()) {
+            for (UserRelation.Index index : relation.indexes()) {
+                String head = (index.isUnique() ? "CREATE UNIQUE INDEX " : "CREATE INDEX ")
+                        + Texts.quoteIdentifier(index.name()) + " ON ";
+                String tail = Texts.quoteIdentifier(relation.name()) + " USING btree " + index.formatColumns();
+                rows.add(listValues(index.oid(), 0, head + "public." + tail, head + tail));
+                for (int position = 1; position <= index.columns().size(); position++) {
+                    String name = Texts.quoteIdentifier(
+                            index.columns().get(position - 1).name());
+                    rows.add(listValues(index.oid(), position, name, name));
+                }
+            }
+        }
+        return rows.build();
+    }
+}

@@ -1,0 +1,139 @@
+package dev.tidemark.sql.pgcatalog;
+
+import static dev.tidemark.sql.pgcatalog.CatalogTable.defineEmptyTable;
+import static dev.tidemark.sql.pgcatalog.CatalogTable.defineTable;
+import static dev.tidemark.sql.pgcatalog.CatalogTable.listValues;
+
+import com.google.common.base.Splitter;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.UserDefinition;
+import dev.tidemark.sql.function.ObjectIds;
+import dev.tidemark.sql.function.TypeCategory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog tables of types, schemas and users, and the empty ones of features that clients ask about. */
+final class ServerTables {
+    static final long TABLE_ACCESS_METHOD = 2;
+    static final long INDEX_ACCESS_METHOD = 403;
+
+    /** The OID of the user {@code tidemark}, which is presented as the owner of every object. */
+    private static final long OWNER_OID = 10;
+
+    private static final String OWNER_NAME = "tidemark";
+    private static final long FIRST_ROLE_OID = 3_000_000_000L;
+    private static final String EMPTY_TABLES = """
+            pg_auth_members: roleid oid, member oid, grantor oid, admin_option bool, inherit_option bool, set_option bool
+            pg_collation: oid oid, collname name, collnamespace oid
+            pg_depend: classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype "char"
+            pg_description: objoid oid, classoid oid, objsubid int4, description text
+            pg_enum: oid oid, enumtypid oid, enumsortorder float4, enumlabel name
+            pg_extension: oid oid, extname name, extnamespace oid, extversion text
+            pg_inherits: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool
+            pg_partitioned_table: partrelid oid, partstrat "char"
+            pg_policy: oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles _oid, polqual text, polwithcheck text
+            pg_proc: oid oid, proname name, pronamespace oid, proowner oid, prokind "char", prorettype oid
+            pg_publication: oid oid, pubname name, puballtables bool
+            pg_publication_namespace: oid oid, pnpubid oid, pnnspid oid
+            pg_publication_rel: oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector
+            pg_range: rngtypid oid, rngsubtype oid, rngmultitypid oid
+            pg_rewrite: oid oid, rulename name, ev_class oid, ev_enabled "char"
+            pg_sequence: seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool
+            pg_statistic_ext: oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int2, stxkind _char
+            pg_tablespace: oid oid, spcname name
+            pg_trigger: oid oid, tgrelid oid, tgparentid oid, tgname name, tgenabled "char", tgisinternal bool, tgconstraint oid
+            """;
+
+    private ServerTables() {}
+
+    static List<CatalogTable> createTables() {
+        List<CatalogTable> tables = new ArrayList<>(List.of(
+                defineTable(
+                        "pg_type",
+                        "oid oid, typname name, typlen int2, typtype \"char\", typcategory \"char\", typispreferred bool, typelem oid, typarray oid, typinput regproc, typdelim \"char\"",
+                        """
+                        typnamespace oid=11, typowner oid=10, typisdefined bool=t, typrelid oid=0, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1,
+                        typndims int4=0, typcollation oid=0, typdefault text, typacl _text""",
+                        _ -> listTypes().map(ServerTables::describeType)),
+                defineTable(
+                        "pg_namespace",
+                        "oid oid, nspname name",
+                        "nspowner oid=10, nspacl _text",
+                        _ -> ObjectIds.SCHEMA_NAMES.entrySet().stream()
+                                .map(schema -> listValues(schema.getKey(), schema.getValue()))),
+                defineTable(
+                        "pg_am",
+                        "oid oid, amname name, amtype \"char\"",
+                        "",
+                        _ -> Stream.of(
+                                listValues(TABLE_ACCESS_METHOD, "heap", "t"),
+                                listValues(INDEX_ACCESS_METHOD, "btree", "i"))),
+                defineTable("pg_database", "", """
+                        oid oid=5, datname name=tidemark, datdba oid=10, encoding int4=6, datlocprovider "char"=b, datistemplate bool=f, datallowconn bool=t, datconnlimit int4=-1,
+                        dattablespace oid=0, datcollate text=C, datctype text=C, datlocale text=C.UTF-8, daticulocale text, daticurules text, datacl _text""", _ -> Stream.<@Nullable Object[]>of(listValues())),
+                defineTable(
+                        "pg_roles",
+                        "oid oid, rolname name, rolsuper bool, rolcreaterole bool",
+                        """
+                        rolinherit bool=t, rolcreatedb bool=f, rolcanlogin bool=t, rolreplication bool=f, rolconnlimit int4=-1, rolvaliduntil timestamptz, rolbypassrls bool=f""",
+                        ServerTables::describeRoles)));
+        Splitter.on('\n')
+                .omitEmptyStrings()
+                .withKeyValueSeparator(": ")
+                .split(EMPTY_TABLES)
+                .forEach((name, columns) -> tables.add(defineEmptyTable(name, columns)));
+        return tables;
+    }
+
+    static int getLength(SqlType type) {
+        return type.isArray() ? -1 : type.kind().getSizeBytes();
+    }
+
+    private static Stream<SqlType> listTypes() {
+        return Arrays.stream(TypeKind.values())
+                .map(SqlType::of)
+                .flatMap(
+                        type -> type.kind().getArrayOid() == 0 ? Stream.of(type) : Stream.of(type, type.toArrayType()));
+    }
+
+    private static @Nullable Object[] describeType(SqlType type) {
+        TypeKind kind = type.kind();
+        TypeCategory category = TypeCategory.getCategory(type);
+        boolean isPseudo = category == TypeCategory.PSEUDO || category == TypeCategory.UNKNOWN;
+        Row inputFunction = type.isArray()
+                ? Row.of(ObjectIds.ARRAY_INPUT_FUNCTION, "array_in")
+                : Row.of(0L, kind.getCatalogName() + "in");
+        return listValues(
+                type.getOid(),
+                (type.isArray() ? "_" : "") + kind.getCatalogName(),
+                getLength(type),
+                isPseudo ? "p" : "b",
+                String.valueOf(category.getCode()),
+                TypeCategory.isPreferred(type),
+                type.isArray() ? kind.getOid() : 0,
+                type.isArray() ? 0 : kind.getArrayOid(),
+                inputFunction,
+                ",");
+    }
+
+    private static Stream<@Nullable Object[]> describeRoles(Catalog catalog) {
+        List<UserDefinition> users = catalog.users().values().stream()
+                .sorted(Comparator.comparing(UserDefinition::name))
+                .toList();
+        return users.stream().map(user -> {
+            boolean isAdministrator = user.role() == UserDefinition.Role.ADMINISTRATOR;
+            return listValues(
+                    user.name().equals(OWNER_NAME) ? OWNER_OID : FIRST_ROLE_OID + users.indexOf(user),
+                    user.name(),
+                    isAdministrator,
+                    isAdministrator);
+        });
+    }
+}
