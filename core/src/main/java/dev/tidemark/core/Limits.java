@@ -20,6 +20,9 @@ public final class Limits {
     /** Longest request id, in UTF-8 bytes. */
     public static final int MAX_REQUEST_ID_BYTES = 256;
 
+    /** Longest name in UTF-8 bytes. Longer names are truncated, as in PostgreSQL. */
+    public static final int MAX_NAME_BYTES = 63;
+
     /** Most tokens in one statement. */
     public static final int MAX_STATEMENT_TOKENS = 1_000_000;
 

@@ -24,4 +24,22 @@ public record ColumnDefinition(
     public static ColumnDefinition of(String name, SqlType type) {
         return new ColumnDefinition(name, type, false, null, null, null, false, false);
     }
+
+    public ColumnDefinition withName(String newName) {
+        return new ColumnDefinition(
+                newName, type, notNull, defaultValue, missingValue, sequenceId, hidden, generatedAlways);
+    }
+
+    public ColumnDefinition withNotNull(boolean isNotNull) {
+        return new ColumnDefinition(
+                name, type, isNotNull, defaultValue, missingValue, sequenceId, hidden, generatedAlways);
+    }
+
+    public ColumnDefinition withDefault(@Nullable Expression value) {
+        return new ColumnDefinition(name, type, notNull, value, missingValue, sequenceId, hidden, generatedAlways);
+    }
+
+    public ColumnDefinition withMissingValue(@Nullable Object value) {
+        return new ColumnDefinition(name, type, notNull, defaultValue, value, sequenceId, hidden, generatedAlways);
+    }
 }

@@ -35,16 +35,6 @@ public final class SystemTables {
 
     private static TableDefinition define(
             int id, String name, TableKind kind, List<Integer> primaryKey, ColumnDefinition... columns) {
-        return new TableDefinition(
-                id,
-                name,
-                kind,
-                List.of(columns),
-                primaryKey,
-                name + "_pkey",
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of());
+        return TableDefinition.create(id, name, kind, List.of(columns), primaryKey, name + "_pkey");
     }
 }

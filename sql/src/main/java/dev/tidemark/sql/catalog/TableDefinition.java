@@ -23,8 +23,12 @@ public record TableDefinition(
     /** An ordered index that each replica derives from its own rows. */
     public record Index(int id, String name, List<Integer> columns) {}
 
-    /** A constraint whose keys are stored in the {@link TableKind#UNIQUE_KEYS} table {@code keyTableId}. */
-    public record UniqueConstraint(String name, List<Integer> columns, int keyTableId) {}
+    /** A constraint whose keys are stored in the {@link TableKind#UNIQUE_KEYS} table {@code keyTableId}. It is {@code primary} if it was added to an existing table as its PRIMARY KEY. */
+    public record UniqueConstraint(String name, List<Integer> columns, int keyTableId, boolean primary) {
+        public UniqueConstraint(String name, List<Integer> columns, int keyTableId) {
+            this(name, columns, keyTableId, false);
+        }
+    }
 
     /** A predicate that no row may make false. */
     public record CheckConstraint(String name, Expression predicate) {}
@@ -32,11 +36,93 @@ public record TableDefinition(
     /** Partial aggregates that each replica maintains over its own rows, for a materialized view. */
     public record LocalAccumulation(int id, Accumulation accumulation) {}
 
+    /** Returns a table that has no indexes and no constraints other than its primary key. */
+    public static TableDefinition create(
+            int id,
+            String name,
+            TableKind kind,
+            List<ColumnDefinition> columns,
+            List<Integer> primaryKey,
+            String primaryKeyName) {
+        return new TableDefinition(
+                id, name, kind, columns, primaryKey, primaryKeyName, List.of(), List.of(), List.of(), List.of());
+    }
+
     public Bytes encodePrimaryKey(Row row) {
         return KeyCodec.encodeColumns(row, primaryKey);
     }
 
     public List<SqlType> getColumnTypes() {
         return columns.stream().map(ColumnDefinition::type).toList();
+    }
+
+    public TableDefinition withIdentity(String newName, TableKind newKind) {
+        return new TableDefinition(
+                id,
+                newName,
+                newKind,
+                columns,
+                primaryKey,
+                primaryKeyName,
+                indexes,
+                uniqueConstraints,
+                checks,
+                accumulations);
+    }
+
+    public TableDefinition withColumns(List<ColumnDefinition> newColumns) {
+        return new TableDefinition(
+                id,
+                name,
+                kind,
+                List.copyOf(newColumns),
+                primaryKey,
+                primaryKeyName,
+                indexes,
+                uniqueConstraints,
+                checks,
+                accumulations);
+    }
+
+    public TableDefinition withIndexes(List<Index> newIndexes) {
+        return new TableDefinition(
+                id,
+                name,
+                kind,
+                columns,
+                primaryKey,
+                primaryKeyName,
+                List.copyOf(newIndexes),
+                uniqueConstraints,
+                checks,
+                accumulations);
+    }
+
+    public TableDefinition withUniqueConstraints(List<UniqueConstraint> constraints) {
+        return new TableDefinition(
+                id,
+                name,
+                kind,
+                columns,
+                primaryKey,
+                primaryKeyName,
+                indexes,
+                List.copyOf(constraints),
+                checks,
+                accumulations);
+    }
+
+    public TableDefinition withChecks(List<CheckConstraint> newChecks) {
+        return new TableDefinition(
+                id,
+                name,
+                kind,
+                columns,
+                primaryKey,
+                primaryKeyName,
+                indexes,
+                uniqueConstraints,
+                List.copyOf(newChecks),
+                accumulations);
     }
 }

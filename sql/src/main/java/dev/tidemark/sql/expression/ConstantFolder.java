@@ -13,12 +13,7 @@ final class ConstantFolder {
 
     static Expression foldNode(Expression node) {
         return switch (node) {
-            case Expression.Column _,
-                    Expression.Constant _,
-                    Expression.Parameter _,
-                    Expression.OuterColumn _,
-                    Expression.Subquery _,
-                    Expression.Raise _ -> node;
+            case Expression.Column _, Expression.Constant _, Expression.Parameter _, Expression.Raise _ -> node;
             case Expression.And and -> foldConnective(node, and.operands(), false, Expression.And::new);
             case Expression.Or or -> foldConnective(node, or.operands(), true, Expression.Or::new);
             case Expression.Case choice -> foldCase(choice);

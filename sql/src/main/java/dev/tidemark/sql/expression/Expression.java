@@ -2,7 +2,6 @@ package dev.tidemark.sql.expression;
 
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlType;
-import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,16 +55,4 @@ public sealed interface Expression {
 
     /** Throws {@code error} when evaluated, with the text of {@code detail} if present. */
     record Raise(SqlError error, @Nullable Expression detail, SqlType type) implements Expression {}
-
-    /** A column of the query {@code depth} levels out. The planner removes it by decorrelation. */
-    record OuterColumn(int depth, int index, SqlType type) implements Expression {}
-
-    /** A subquery. The planner removes it by decorrelation. */
-    record Subquery(SubqueryKind kind, Plan plan, SqlType type) implements Expression {}
-
-    /** How the rows of a subquery become one value. */
-    enum SubqueryKind {
-        SCALAR,
-        EXISTS
-    }
 }

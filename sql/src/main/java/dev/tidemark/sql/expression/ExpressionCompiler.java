@@ -2,7 +2,6 @@ package dev.tidemark.sql.expression;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
-import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.function.FunctionRegistry;
 import dev.tidemark.sql.value.ValueFormats;
@@ -41,8 +40,6 @@ public final class ExpressionCompiler {
             case Expression.Coalesce coalesce -> compileCoalesce(compileAll(coalesce.operands()));
             case Expression.Tuple tuple -> compileTuple(tuple.elements());
             case Expression.Raise raise -> compileRaise(raise);
-            case Expression.OuterColumn _, Expression.Subquery _ ->
-                throw SqlException.createUnsupported("a subquery in this position");
         };
     }
 

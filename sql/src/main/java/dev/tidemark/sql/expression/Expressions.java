@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Inspects and rewrites expression trees. No method descends into the plan of a {@link Expression.Subquery}. */
+/** Inspects and rewrites expression trees.  */
 public final class Expressions {
     public static final Expression TRUE = new Expression.Constant(true, SqlType.BOOLEAN);
     public static final Expression FALSE = new Expression.Constant(false, SqlType.BOOLEAN);
@@ -36,11 +36,7 @@ public final class Expressions {
             case Expression.Coalesce coalesce -> coalesce.operands();
             case Expression.Tuple tuple -> tuple.elements();
             case Expression.Raise raise -> raise.detail() == null ? List.of() : List.of(raise.detail());
-            case Expression.Column _,
-                    Expression.Constant _,
-                    Expression.Parameter _,
-                    Expression.OuterColumn _,
-                    Expression.Subquery _ -> List.of();
+            case Expression.Column _, Expression.Constant _, Expression.Parameter _ -> List.of();
         };
     }
 
@@ -80,11 +76,7 @@ public final class Expressions {
             case Expression.Coalesce coalesce -> new Expression.Coalesce(children, coalesce.type());
             case Expression.Tuple tuple -> new Expression.Tuple(children, tuple.type());
             case Expression.Raise raise -> new Expression.Raise(raise.error(), first, raise.type());
-            case Expression.Column _,
-                    Expression.Constant _,
-                    Expression.Parameter _,
-                    Expression.OuterColumn _,
-                    Expression.Subquery _ -> expression;
+            case Expression.Column _, Expression.Constant _, Expression.Parameter _ -> expression;
         };
     }
 

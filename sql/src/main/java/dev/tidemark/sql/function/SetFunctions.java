@@ -93,7 +93,9 @@ public final class SetFunctions {
 
     /** Returns the function for {@link ResolvedCall#function}. */
     public static SetFunction getFunction(String identifier) {
-        return OVERLOADS.getImplementation(identifier);
+        return identifier.equals(KeyConflicts.FUNCTION)
+                ? KeyConflicts::skipConflicts
+                : OVERLOADS.getImplementation(identifier);
     }
 
     static List<Signature> getSignatures(String name) {

@@ -86,14 +86,9 @@ public final class PlanImporter {
                                 topK.offset()),
                         input.columns());
             }
-            case Plan.Union union -> {
-                List<Projection> inputs =
-                        union.inputs().stream().map(this::importPlan).toList();
-                yield createSource(new Relation.Union(
-                        inputs.stream().map(Projection::relation).toList(),
-                        inputs.stream().map(Projection::columns).toList(),
-                        context.createColumns(union.types())));
-            }
+            case Plan.Union union ->
+                Projection.createUnion(
+                        union.inputs().stream().map(this::importPlan).toList(), context.createColumns(union.types()));
             case Plan.Ordinal ordinal -> {
                 Projection input = importPlan(ordinal.input());
                 Column column = context.createColumn(SqlType.INT8);

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.parser;
 
+import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -48,7 +49,7 @@ abstract class LexerActions extends Lexer {
         StringBuilder symbol = new StringBuilder();
         boolean isStandard = true;
         for (int offset = 1; isOperatorCharacter(offset); offset++) {
-            if (offset > Tokens.MAX_NAME_BYTES) {
+            if (offset > Limits.MAX_NAME_BYTES) {
                 throw createError("operator too long");
             }
             symbol.append((char) _input.LA(offset));

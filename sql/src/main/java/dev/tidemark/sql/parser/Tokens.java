@@ -1,8 +1,8 @@
 package dev.tidemark.sql.parser;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
+import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -13,6 +13,7 @@ import dev.tidemark.sql.parser.SqlParser.NameListContext;
 import dev.tidemark.sql.parser.SqlParser.QualifiedNameContext;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
+import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueFormats;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes names and numbers from tokens. */
 final class Tokens {
-    /** Longer names are truncated, as in PostgreSQL. */
-    static final int MAX_NAME_BYTES = 63;
 
     private static final int MAX_SAFE_LONG_DIGITS = 18;
     private static final int MAX_QUOTED_LENGTH = 100;
@@ -124,11 +123,6 @@ final class Tokens {
     }
 
     private static String truncateName(String name) {
-        int length = Math.min(name.length(), MAX_NAME_BYTES);
-        while (Character.isHighSurrogate(name.charAt(length - 1))
-                || Utf8.encodedLength(name.substring(0, length)) > MAX_NAME_BYTES) {
-            length--;
-        }
-        return name.substring(0, length);
+        return Texts.truncateUtf8(name, Limits.MAX_NAME_BYTES);
     }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.sql.plan;
 
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,27 @@ public record AggregateCall(
         @Nullable Expression filter,
         SqlType type,
         List<Ordering> order) {
+    /** {@code count(*)}. */
+    public static final AggregateCall COUNT_ROWS = new AggregateCall("count", List.of(), false, null, SqlType.INT8);
+
     public AggregateCall(
             String function, List<Expression> arguments, boolean distinct, @Nullable Expression filter, SqlType type) {
         this(function, arguments, distinct, filter, type, List.of());
+    }
+
+    /** Returns an aggregate that yields the value of {@code argument} in a group of one row. */
+    public static AggregateCall createAnyValue(Expression argument) {
+        return new AggregateCall("min", List.of(argument), false, null, argument.type());
+    }
+
+    /** Returns every expression that is evaluated for an input row. */
+    public List<Expression> getOperands() {
+        List<Expression> operands = new ArrayList<>(arguments);
+        order.forEach(ordering -> operands.add(ordering.key()));
+        if (filter != null) {
+            operands.add(filter);
+        }
+        return operands;
     }
 
     /** One key of an ordering of the input rows. */

@@ -1,27 +1,70 @@
 package dev.tidemark.sql.statement;
 
-import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.binder.BindContext;
+import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemObject;
+import dev.tidemark.sql.ddl.DdlPlanner;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Binds and optimizes statements. It is immutable, so any thread may call it. Equal inputs give equal plans. */
 public final class Planner {
+    /** DDL is bound only when it is applied, so it may read any setting. */
+    private static final Set<String> DDL_SETTING_NAMES = Set.of("*", "timezone", "session_authorization");
+
+    private final SystemCatalog systemCatalog;
+    private final DdlPlanner ddlPlanner;
+
     /** Creates a planner. {@code passwordEncoder} turns a password into the verifier that the catalog stores. */
-    public Planner(List<SystemObject> systemObjects, UnaryOperator<String> passwordEncoder) {}
+    public Planner(List<SystemObject> systemObjects, UnaryOperator<String> passwordEncoder) {
+        systemCatalog = new SystemCatalog(systemObjects);
+        ddlPlanner = new DdlPlanner(systemCatalog, passwordEncoder);
+    }
 
     /** Plans {@code statement}. The types of parameters that are unknown in or missing from {@code declaredTypes} are inferred. */
     public PlannedStatement plan(ParsedStatement statement, Catalog catalog, List<SqlType> declaredTypes) {
-        throw SqlException.createUnsupported("planning");
+        List<SqlType> parameterTypes = Relations.concat(
+                declaredTypes,
+                Collections.nCopies(Math.max(statement.parameterCount() - declaredTypes.size(), 0), SqlType.UNKNOWN));
+        BindContext context = new BindContext(catalog, systemCatalog, parameterTypes);
+        return switch (statement.node()) {
+            case DataStatement data -> new DataStatementPlanner(context).planStatement(data);
+            case Definition definition ->
+                new PlannedStatement(
+                        ddlPlanner.planDefinition(definition), context.getParameterTypes(), null, DDL_SETTING_NAMES);
+            case SessionCommand command ->
+                new PlannedStatement(new Action.Session(command), context.getParameterTypes(), null, Set.of());
+        };
     }
 
     /** Returns the arguments of EXECUTE as expressions of {@code parameterTypes} that read no columns. */
     public List<Expression> bindArguments(SessionCommand.Execute execute, List<SqlType> parameterTypes) {
-        throw SqlException.createUnsupported("planning");
+        if (execute.arguments().size() != parameterTypes.size()) {
+            throw SqlError.of(
+                            SqlState.SYNTAX_ERROR,
+                            "wrong number of parameters for prepared statement \"" + execute.name() + "\"")
+                    .withDetail("Expected " + parameterTypes.size() + " parameters but got "
+                            + execute.arguments().size() + ".")
+                    .toException();
+        }
+        Binder binder = new Binder(new BindContext(Catalog.INITIAL, systemCatalog, List.of()));
+        return IntStream.range(0, parameterTypes.size())
+                .mapToObj(index ->
+                        binder.bindScalar(execute.arguments().get(index), parameterTypes.get(index), "EXECUTE"))
+                .toList();
     }
 }

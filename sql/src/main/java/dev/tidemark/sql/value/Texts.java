@@ -1,6 +1,7 @@
 package dev.tidemark.sql.value;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -61,5 +62,16 @@ public final class Texts {
     public static String quoteLiteral(String text) {
         return (text.indexOf('\\') >= 0 ? "E'" : "'")
                 + text.replace("\\", "\\\\").replace("'", "''") + "'";
+    }
+
+    /** Returns the longest prefix of {@code text} that has whole characters and at most {@code maxBytes} bytes in UTF-8. */
+    public static String truncateUtf8(String text, int maxBytes) {
+        int length = Math.min(text.length(), maxBytes);
+        while (length > 0
+                && (Character.isHighSurrogate(text.charAt(length - 1))
+                        || Utf8.encodedLength(text.substring(0, length)) > maxBytes)) {
+            length--;
+        }
+        return text.substring(0, length);
     }
 }

@@ -1,0 +1,148 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Parameter;
+import dev.tidemark.sql.function.CastContext;
+import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.logical.Decorrelator;
+import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The state that all parts of one statement share while it is bound. One thread uses it. */
+public final class BindContext {
+    private final Catalog catalog;
+    private final SystemCatalog systemCatalog;
+    private final PlanningContext planning = new PlanningContext();
+    private final Decorrelator decorrelator = new Decorrelator(planning);
+    private final Functions functions;
+    private final List<SqlType> parameterTypes;
+    private final Set<Integer> dependencyIds = new TreeSet<>();
+    private int nextCallSite;
+
+    /** The elements of {@code parameterTypes} that are unknown are inferred from their uses. */
+    public BindContext(Catalog catalog, SystemCatalog systemCatalog, List<SqlType> parameterTypes) {
+        this.catalog = catalog;
+        this.systemCatalog = systemCatalog;
+        this.parameterTypes = new ArrayList<>(parameterTypes);
+        this.functions = new Functions(catalog, this::assignParameterType);
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public PlanningContext getPlanning() {
+        return planning;
+    }
+
+    /** A parameter whose uses do not determine its type is text. */
+    public List<SqlType> getParameterTypes() {
+        return parameterTypes.stream()
+                .map(type -> type.equals(SqlType.UNKNOWN) ? SqlType.TEXT : type)
+                .toList();
+    }
+
+    /** Returns the ids of the tables and views that the statement has named so far. */
+    public Set<Integer> getDependencyIds() {
+        return dependencyIds;
+    }
+
+    /** Numbers the volatile calls of a view apart from those of other views and of the statements that read it. */
+    public void reserveCallSites(int viewId) {
+        nextCallSite = viewId << Short.SIZE;
+    }
+
+    SystemCatalog getSystemCatalog() {
+        return systemCatalog;
+    }
+
+    Decorrelator getDecorrelator() {
+        return decorrelator;
+    }
+
+    Functions getFunctions() {
+        return functions;
+    }
+
+    int allocateCallSite() {
+        return nextCallSite++;
+    }
+
+    Expression createParameter(int index) {
+        if (index >= parameterTypes.size()) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
+        }
+        return new Parameter(index, parameterTypes.get(index));
+    }
+
+    /** Gives a literal or parameter that nothing else has typed the type text. */
+    Expression resolveUnknown(Expression expression) {
+        Expression typed = refreshType(expression);
+        return typed.type().equals(SqlType.UNKNOWN)
+                ? functions.castExpression(typed, SqlType.TEXT, CastContext.IMPLICIT)
+                : typed;
+    }
+
+    /** Returns {@code expression} with the type that has been inferred for it since it was bound, if it is a parameter. */
+    Expression refreshType(Expression expression) {
+        return expression instanceof Parameter parameter && parameter.type().equals(SqlType.UNKNOWN)
+                ? createParameter(parameter.index())
+                : expression;
+    }
+
+    /** Returns {@code order} with keys whose stored representation sorts as their type does. */
+    List<AggregateCall.Ordering> toSortKeys(List<AggregateCall.Ordering> order) {
+        return Relations.mapOrder(
+                order,
+                key -> key.type().equals(SqlType.JSONB)
+                        ? functions.resolveFunction("$jsonb_sort_key", List.of(key))
+                        : key);
+    }
+
+    /** Converts {@code expressions} to their common type. {@code construct}, such as CASE, is for the error. */
+    List<Expression> unifyTypes(String construct, List<? extends Expression> expressions) {
+        SqlType type = Functions.findCommonType(
+                construct,
+                expressions.stream()
+                        .map(expression -> refreshType(expression).type())
+                        .toList());
+        return Relations.mapAll(
+                expressions,
+                expression -> functions.castExpression(refreshType(expression), type, CastContext.IMPLICIT));
+    }
+
+    /** Converts {@code value} for storage in {@code column}. */
+    public Expression castForColumn(Expression value, ColumnDefinition column) {
+        Expression typed = refreshType(value);
+        if (!Functions.canCast(typed.type(), column.type(), CastContext.ASSIGNMENT)) {
+            throw SqlError.of(
+                            SqlState.DATATYPE_MISMATCH,
+                            "column \"" + column.name() + "\" is of type "
+                                    + column.type().withoutModifiers() + " but expression is of type "
+                                    + typed.type().withoutModifiers())
+                    .withHint("You will need to rewrite or cast the expression.")
+                    .toException();
+        }
+        return functions.castExpression(typed, column.type(), CastContext.ASSIGNMENT);
+    }
+
+    private void assignParameterType(int index, SqlType type) {
+        SqlType previous = parameterTypes.set(index, type);
+        if (!previous.equals(SqlType.UNKNOWN) && !previous.equals(type)) {
+            throw SqlError.of(SqlState.AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter $" + (index + 1))
+                    .withDetail(previous + " versus " + type)
+                    .toException();
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QualifiedName;
+import dev.tidemark.sql.syntax.QueryNode;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The entry point of binding, for one statement. */
+public final class Binder {
+    private final BindContext context;
+
+    public Binder(BindContext context) {
+        this.context = context;
+    }
+
+    public static List<ResultColumn> describeColumns(List<String> names, List<? extends Expression> values) {
+        return IntStream.range(0, names.size())
+                .mapToObj(index ->
+                        new ResultColumn(names.get(index), values.get(index).type()))
+                .toList();
+    }
+
+    /** Binds a top-level query. No output is of type unknown. */
+    public BoundQuery bindQuery(QueryNode node) {
+        BoundQuery query = new QueryBinder(context, false).bindQuery(node, Scope.EMPTY);
+        return new BoundQuery(
+                query.relation(),
+                query.names(),
+                Relations.mapAll(query.outputs(), context::resolveUnknown),
+                query.order());
+    }
+
+    /** Binds the query of a new view or table, whose first columns are named {@code columnNames}. */
+    public BoundQuery bindDefinitionQuery(QueryNode node, List<String> columnNames) {
+        BoundQuery query = bindQuery(node);
+        if (columnNames.size() > query.names().size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
+        }
+        List<String> names = FromBinder.renameColumns(query.names(), columnNames);
+        RelationNames.checkDistinctColumns(names);
+        return new BoundQuery(query.relation(), names, query.outputs(), query.order());
+    }
+
+    public BoundWrite bindInsert(DataStatement.Insert insert) {
+        return bindWrite(
+                insert.target(), scope -> new InsertBinder(context, insert.target(), scope).bindInsert(insert));
+    }
+
+    public BoundWrite bindUpdate(DataStatement.Update update) {
+        return bindWrite(
+                update.target(),
+                scope -> new UpdateBinder(context, update.target(), update.from(), update.where(), scope)
+                        .bindUpdate(update.assignments()));
+    }
+
+    public BoundWrite bindDelete(DataStatement.Delete delete) {
+        return bindWrite(
+                delete.target(),
+                scope ->
+                        new UpdateBinder(context, delete.target(), delete.using(), delete.where(), scope).bindDelete());
+    }
+
+    /** Binds the insertion of {@code rows}, whose columns have the types of those at {@code positions} of the table {@code name}. */
+    public BoundWrite bindRows(QualifiedName name, Projection rows, List<Integer> positions) {
+        return new InsertBinder(context, DataStatement.Target.of(name), Scope.EMPTY).bindRows(rows, positions);
+    }
+
+    /** Binds an expression of {@code type} that reads no columns. {@code construct} names its place, for errors. */
+    public Expression bindScalar(ExpressionNode node, SqlType type, String construct) {
+        ExpressionBinder binder = new ExpressionBinder(context, Scope.EMPTY, Clause.createScalarClause(construct));
+        return Expressions.seedVolatileCalls(
+                binder.coerceArgument(binder.bind(node), type, construct), context::allocateCallSite, List.of());
+    }
+
+    /** Binds the default of {@code column}, for the catalog. Its volatile calls are not seeded yet. */
+    public Expression bindDefault(ExpressionNode node, ColumnDefinition column) {
+        Expression value =
+                new ExpressionBinder(context, Scope.EMPTY, Clause.createScalarClause("DEFAULT expressions")).bind(node);
+        return Expressions.foldConstants(context.castForColumn(value, column));
+    }
+
+    /** Binds a CHECK constraint, for the catalog. Its columns are positions in {@code table}. */
+    public Expression bindCheck(ExpressionNode node, TableDefinition table) {
+        List<Column> columns = IntStream.range(0, table.columns().size())
+                .mapToObj(position ->
+                        new Column(position, table.columns().get(position).type()))
+                .toList();
+        Expression predicate = new ExpressionBinder(
+                        context,
+                        Scope.EMPTY.createChild(Scope.createFields(table.name(), table, columns)),
+                        Clause.createScalarClause("check constraints"))
+                .bindCondition(node, "CHECK");
+        if (Expressions.isVolatile(predicate)) {
+            throw SqlException.createUnsupported("a volatile function in a check constraint");
+        }
+        return Expressions.foldConstants(predicate);
+    }
+
+    private BoundWrite bindWrite(DataStatement.Target target, Function<Scope, BoundWrite> binding) {
+        return new QueryBinder(context, false).bindWithCommonTables(target.commonTables(), Scope.EMPTY, binding);
+    }
+}

@@ -1,0 +1,156 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.SystemObject;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.function.CastContext;
+import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.function.ResolvedCall;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QualifiedName;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a call of a scalar function, aggregate, set-returning function or macro. */
+final class CallBinder {
+    private static final Set<String> ORDERED_AGGREGATES = Set.of("string_agg", "array_agg");
+    private static final Set<String> GROUPING_KEYWORDS = Set.of("rollup", "cube", "grouping");
+
+    private final ExpressionBinder binder;
+    private final BindContext context;
+    private final Clause clause;
+
+    CallBinder(ExpressionBinder binder) {
+        this.binder = binder;
+        this.context = binder.getContext();
+        this.clause = binder.getClause();
+    }
+
+    Expression bindCall(ExpressionNode.Call call) {
+        String name = call.name().name();
+        boolean isBuiltIn = isBuiltIn(call.name());
+        if (isBuiltIn && Functions.isAggregate(name)) {
+            return bindAggregate(call);
+        }
+        if (GROUPING_KEYWORDS.contains(name)) {
+            throw SqlException.createUnsupported(name.toUpperCase(Locale.ROOT));
+        }
+        if (name.equals("set_config")) {
+            throw SqlException.createUnsupported("set_config other than as a column of a SELECT without clauses");
+        }
+        List<Expression> arguments = binder.bindAll(call.arguments());
+        Expression result = expandMacro(call.name(), arguments);
+        if (result == null) {
+            result = bindFunction(isBuiltIn ? name : call.name().toString(), arguments);
+        }
+        if (call.star()
+                || call.distinct()
+                || call.filter() != null
+                || !call.order().isEmpty()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "an aggregate modifier is specified, but " + name + " is not an aggregate function");
+        }
+        return result;
+    }
+
+    static boolean isBuiltIn(QualifiedName name) {
+        return name.canResolveIn(QualifiedName.CATALOG_SCHEMA) || "information_schema".equals(name.schema());
+    }
+
+    private Expression bindFunction(String name, List<Expression> arguments) {
+        if (name.equals("coalesce") && !arguments.isEmpty()) {
+            List<Expression> operands = context.unifyTypes("COALESCE", arguments);
+            return new Expression.Coalesce(operands, operands.getFirst().type());
+        }
+        if (!Functions.isSetReturning(name)) {
+            return binder.seedVolatileCalls(context.getFunctions().resolveFunction(name, arguments));
+        }
+        if (!clause.allowsSetFunctions()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + clause.name());
+        }
+        ResolvedCall call = context.getFunctions().resolveSetFunction(name, arguments);
+        List<Column> columns = context.getPlanning().createColumns(call.types());
+        Column first = clause.requireDeferred()
+                .addOperator(new Relation.FlatMap(Relation.UNIT, call.function(), call.arguments(), false, columns));
+        return columns.size() == 1 ? first : new Expression.Tuple(List.copyOf(columns), SqlType.RECORD);
+    }
+
+    private @Nullable Expression expandMacro(QualifiedName name, List<Expression> arguments) {
+        for (SystemObject.Macro macro : context.getSystemCatalog().findObjects(name, SystemObject.Macro.class)) {
+            List<Expression> converted = convertArguments(context, arguments, macro.parameterTypes());
+            if (converted != null) {
+                return new ExpressionBinder(context, Scope.createForMacro(converted), clause)
+                        .bind(context.getSystemCatalog().getExpression(macro));
+            }
+        }
+        return null;
+    }
+
+    /** Returns {@code arguments} converted to {@code types}, or null if they do not match. */
+    static @Nullable List<Expression> convertArguments(
+            BindContext context, List<Expression> arguments, List<SqlType> types) {
+        if (arguments.size() != types.size()
+                || !IntStream.range(0, types.size())
+                        .allMatch(index -> Functions.canCast(
+                                arguments.get(index).type(), types.get(index), CastContext.IMPLICIT))) {
+            return null;
+        }
+        return IntStream.range(0, types.size())
+                .mapToObj(index -> context.getFunctions()
+                        .castExpression(arguments.get(index), types.get(index), CastContext.IMPLICIT))
+                .toList();
+    }
+
+    private Expression bindAggregate(ExpressionNode.Call call) {
+        Grouping grouping = clause.grouping();
+        if (grouping == null) {
+            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clause.name());
+        }
+        String name = call.name().name();
+        if (name.equals("count") && call.arguments().isEmpty() && !call.star()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+        }
+        ExpressionBinder inputBinder = new ExpressionBinder(
+                context,
+                binder.getScope(),
+                Clause.createRowClause("the arguments of an aggregate function", clause.requireDeferred()));
+        List<Expression> arguments = inputBinder.bindAll(call.arguments());
+        ResolvedCall resolved = context.getFunctions().resolveAggregate(name, arguments);
+        List<AggregateCall.Ordering> order = call.order().stream()
+                .map(item -> new AggregateCall.Ordering(
+                        context.resolveUnknown(inputBinder.bind(item.expression())),
+                        item.descending(),
+                        item.nullsFirst()))
+                .toList();
+        if (call.distinct() && !arguments.containsAll(Relations.getSortKeys(order))) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+        }
+        if (!ORDERED_AGGREGATES.contains(resolved.function())) {
+            order = List.of();
+        } else if (order.isEmpty() && !call.distinct()) {
+            order = grouping.getInputOrder();
+        }
+        Expression filter = call.filter() == null ? null : inputBinder.bindCondition(call.filter(), "FILTER");
+        return grouping.addAggregate(new AggregateCall(
+                resolved.function(),
+                resolved.arguments(),
+                call.distinct(),
+                filter,
+                resolved.types().getFirst(),
+                context.toSortKeys(order)));
+    }
+}

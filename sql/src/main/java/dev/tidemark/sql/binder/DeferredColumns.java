@@ -1,0 +1,217 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Comparison;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.Decorrelator;
+import dev.tidemark.sql.logical.Predicates;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.RelationProperties;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.Plan.JoinKind;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of one query level's expressions that need a relational operator: subqueries, set-returning functions and row numbers.
+ * An expression refers to each by a column, and the operator is attached to the input only when and where that column is needed.
+ */
+final class DeferredColumns {
+    private static final Expression ZERO = new Constant(0L, SqlType.INT8);
+
+    private final BindContext context;
+    private final Map<Integer, Producer> producersById = new HashMap<>();
+
+    /** How to add the columns of {@code relation} to an input. */
+    private record Producer(Kind kind, Relation relation, List<Column> columns) {}
+
+    private enum Kind {
+        /** The relation is one operator over {@link Relation#UNIT}, which the input replaces. */
+        OPERATOR,
+        /** The relation has exactly one row for each input row. */
+        SINGLE_ROW,
+        /** The relation has at most one row for each input row. */
+        OPTIONAL_ROW,
+        /** The column tells whether the relation has a row. */
+        EXISTS
+    }
+
+    DeferredColumns(BindContext context) {
+        this.context = context;
+    }
+
+    /** Defers {@code operator}, whose input is {@link Relation#UNIT}, and returns its first column. */
+    Column addOperator(Relation operator) {
+        return addProducer(new Producer(Kind.OPERATOR, operator, Relations.getDefinedColumns(operator)))
+                .getFirst();
+    }
+
+    Column addOrdinal(@Nullable Integer sequenceId) {
+        return addOperator(new Relation.Ordinal(
+                Relation.UNIT, sequenceId, context.getPlanning().createColumn(SqlType.INT8)));
+    }
+
+    /** Returns an expression with the value of {@code expression} that a subquery can repeat: a column, constant or parameter. */
+    Expression addComputed(Expression expression) {
+        return Expressions.getChildren(expression).isEmpty()
+                ? expression
+                : addOperator(new Relation.Extend(
+                        Relation.UNIT,
+                        List.of(context.getPlanning().createColumn(expression.type())),
+                        List.of(expression)));
+    }
+
+    /** Defers a subquery that has at most one row, and exactly one unless {@code isOptional}. */
+    void addRow(Relation subquery, boolean isOptional) {
+        addProducer(new Producer(
+                isOptional ? Kind.OPTIONAL_ROW : Kind.SINGLE_ROW, subquery, Relations.getOutputs(subquery)));
+    }
+
+    Column addExists(Relation subquery) {
+        return addProducer(new Producer(
+                        Kind.EXISTS, subquery, List.of(context.getPlanning().createColumn(SqlType.BOOLEAN))))
+                .getFirst();
+    }
+
+    private List<Column> addProducer(Producer producer) {
+        producer.columns().forEach(column -> producersById.put(column.index(), producer));
+        return producer.columns();
+    }
+
+    boolean isReadBy(Expression expression) {
+        return !producersById.isEmpty()
+                && Expressions.containsNode(
+                        expression, node -> node instanceof Column column && producersById.containsKey(column.index()));
+    }
+
+    /** Applies {@code mapper} to the expressions that produce {@code column}, if it is deferred. */
+    void rewriteProducer(Column column, UnaryOperator<Expression> mapper) {
+        Producer producer = producersById.get(column.index());
+        if (producer != null) {
+            // While it is absent, the mapper does not come back here for the producer's own columns.
+            removeProducer(producer);
+            addProducer(new Producer(
+                    producer.kind(), Relations.mapExpressions(producer.relation(), mapper), producer.columns()));
+        }
+    }
+
+    /** Returns {@code input} with the deferred columns that {@code expressions} read. */
+    Relation attachColumns(Relation input, List<? extends Expression> expressions) {
+        return producersById.isEmpty() ? input : attachIds(input, ColumnSets.collectIds(expressions));
+    }
+
+    /** Returns {@code input} with every deferred set-returning function, whether or not it is read, because it changes the row count. */
+    Relation attachSetFunctions(Relation input) {
+        List<Column> columns = producersById.values().stream()
+                .filter(producer -> producer.kind() == Kind.OPERATOR && producer.relation() instanceof Relation.FlatMap)
+                .map(producer -> producer.columns().getFirst())
+                .distinct()
+                .toList();
+        if (columns.size() > 1) {
+            throw SqlException.createUnsupported("more than one set-returning function in a select list");
+        }
+        return attachColumns(input, columns);
+    }
+
+    /** Returns the rows of {@code input} that satisfy {@code predicate}. A conjunct that tests only for existence becomes a semi or anti join. */
+    Relation applyFilter(Relation input, Expression predicate) {
+        if (!isReadBy(predicate)) {
+            return Relations.createFilter(input, Predicates.normalize(predicate));
+        }
+        BitSet notNullIds = RelationProperties.findNotNullColumns(input);
+        notNullIds.and(Relations.getOutputIds(input));
+        List<Expression> conjuncts = Predicates.normalize(Expressions.rewrite(
+                predicate,
+                node -> node instanceof Expression.IsNull test
+                                && test.operand() instanceof Column column
+                                && notNullIds.get(column.index())
+                        ? Expressions.FALSE
+                        : node));
+        Map<Boolean, List<Expression>> conjunctsByDeferral =
+                conjuncts.stream().collect(Collectors.partitioningBy(this::isReadBy));
+        Relation result = Relations.createFilter(input, conjunctsByDeferral.getOrDefault(false, List.of()));
+        for (Expression conjunct : conjunctsByDeferral.getOrDefault(true, List.of())) {
+            result = context.getPlanning().checkRelation(applyConjunct(result, conjunct));
+        }
+        return result;
+    }
+
+    private Relation applyConjunct(Relation input, Expression conjunct) {
+        boolean isNegated = conjunct instanceof Expression.Not;
+        Expression tested = conjunct instanceof Expression.Not not ? not.operand() : conjunct;
+        if (tested instanceof Column column
+                && producersById.get(column.index()) instanceof Producer producer
+                && producer.kind() == Kind.EXISTS) {
+            Relation left = attachDependencies(input, producer);
+            addOperator(new Relation.Extend(
+                    Relation.UNIT, producer.columns(), List.of(isNegated ? Expressions.FALSE : Expressions.TRUE)));
+            return context.getDecorrelator()
+                    .createJoin(
+                            isNegated ? JoinKind.ANTI : JoinKind.SEMI,
+                            left,
+                            limitIfUncorrelated(left, producer.relation()),
+                            List.of());
+        }
+        return new Relation.Filter(attachColumns(input, List.of(conjunct)), List.of(conjunct));
+    }
+
+    private Relation attachIds(Relation input, BitSet ids) {
+        Relation result = input;
+        for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+            Producer producer = producersById.get(id);
+            if (producer != null) {
+                result = context.getPlanning()
+                        .checkRelation(attachProducer(attachDependencies(result, producer), producer));
+            }
+        }
+        return result;
+    }
+
+    private Relation attachDependencies(Relation input, Producer producer) {
+        removeProducer(producer);
+        return attachIds(input, Relations.collectAllIds(producer.relation()));
+    }
+
+    private Relation attachProducer(Relation input, Producer producer) {
+        Decorrelator decorrelator = context.getDecorrelator();
+        return switch (producer.kind()) {
+            case OPERATOR -> Relations.mapInputs(producer.relation(), _ -> input);
+            case SINGLE_ROW -> decorrelator.createCrossJoin(input, producer.relation());
+            case OPTIONAL_ROW -> decorrelator.createJoin(JoinKind.LEFT, input, producer.relation(), List.of());
+            case EXISTS -> {
+                Column count = context.getPlanning().createColumn(SqlType.INT8);
+                Relation counted = new Relation.Aggregate(
+                        limitIfUncorrelated(input, producer.relation()),
+                        List.of(),
+                        List.of(count),
+                        List.of(AggregateCall.COUNT_ROWS));
+                yield new Relation.Extend(
+                        decorrelator.createCrossJoin(input, counted),
+                        producer.columns(),
+                        List.of(new Comparison(ComparisonOperator.GREATER, count, ZERO)));
+            }
+        };
+    }
+
+    private static Relation limitIfUncorrelated(Relation input, Relation subquery) {
+        return Relations.collectAllIds(subquery).intersects(Relations.getOutputIds(input))
+                ? subquery
+                : Relations.keepFirstRow(subquery, List.of(), List.of());
+    }
+
+    private void removeProducer(Producer producer) {
+        producer.columns().forEach(column -> producersById.remove(column.index()));
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tidemark.sql.binder;
+
+import com.google.common.collect.Iterables;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.catalog.SystemObject;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.logical.PlanImporter;
+import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.syntax.FromNode;
+import dev.tidemark.sql.syntax.QualifiedName;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the tables, views, subqueries and joins of a FROM clause. */
+final class FromBinder {
+    private final BindContext context;
+    private final Scope outer;
+
+    /** Bound FROM items. {@code order} is that of a lone subquery's ORDER BY, which the enclosing query keeps as PostgreSQL does. */
+    record Source(Relation relation, List<Scope.Field> fields, List<AggregateCall.Ordering> order) {
+        Source(Relation relation, List<Scope.Field> fields) {
+            this(relation, fields, List.of());
+        }
+    }
+
+    FromBinder(BindContext context, Scope outer) {
+        this.context = context;
+        this.outer = outer;
+    }
+
+    static List<Scope.Field> createFields(@Nullable String relationName, List<String> names, List<Column> columns) {
+        return IntStream.range(0, names.size())
+                .mapToObj(index -> new Scope.Field(relationName, names.get(index), columns.get(index), false))
+                .toList();
+    }
+
+    Source bindFromList(List<FromNode> nodes) {
+        Source result = nodes.isEmpty() ? new Source(Relation.UNIT, List.of()) : bindItem(nodes.getFirst(), List.of());
+        for (int index = 1; index < nodes.size(); index++) {
+            Source right = bindItem(nodes.get(index), result.fields());
+            result = new Source(
+                    context.getDecorrelator().createCrossJoin(result.relation(), right.relation()),
+                    Scope.combineFields(result.fields(), right.fields()));
+        }
+        return result;
+    }
+
+    /** {@code lateralFields} are those of the preceding items. */
+    private Source bindItem(FromNode node, List<Scope.Field> lateralFields) {
+        return context.getPlanning().runNested(() -> switch (node) {
+            case FromNode.Table table -> applyAlias(bindRelation(table.name()), table.alias());
+            case FromNode.Derived derived ->
+                applyAlias(
+                        createSource(
+                                null,
+                                new QueryBinder(context, false)
+                                        .bindQuery(
+                                                derived.query(),
+                                                derived.lateral() ? outer.createChild(lateralFields) : outer)),
+                        derived.alias());
+            case FromNode.TableFunction function ->
+                applyAlias(
+                        new TableFunctionBinder(context, outer.createChild(lateralFields)).bindFunction(function),
+                        function.alias());
+            case FromNode.Aliased aliased -> applyAlias(bindItem(aliased.input(), lateralFields), aliased.alias());
+            case FromNode.Join join -> {
+                Source left = bindItem(join.left(), lateralFields);
+                yield new JoinBinder(context, outer)
+                        .bindJoin(join, left, bindItem(join.right(), Relations.concat(lateralFields, left.fields())));
+            }
+        });
+    }
+
+    private Source bindRelation(QualifiedName name) {
+        if (name.schema() == null && outer.findCommonTable(name.name()) instanceof Scope.CommonTable table) {
+            table.isReferenced = true;
+            return applyAlias(
+                    createSource(
+                            null, new QueryBinder(context, true).bindQuery(table.node.query(), table.definitionScope)),
+                    new FromNode.Alias(name.name(), table.node.columnNames()));
+        }
+        PlanningContext planning = context.getPlanning();
+        SystemCatalog system = context.getSystemCatalog();
+        if (Iterables.getFirst(system.findObjects(name, SystemObject.Table.class), null)
+                instanceof SystemObject.Table table) {
+            return createSystemScan(planning, table, List.of(), table.columns());
+        }
+        if (Iterables.getFirst(system.findObjects(name, SystemObject.View.class), null)
+                instanceof SystemObject.View view) {
+            return createSource(
+                    name.name(), new QueryBinder(context, false).bindQuery(system.getQuery(view), Scope.EMPTY));
+        }
+        if (RelationNames.findView(context.getCatalog(), name) instanceof ViewDefinition view) {
+            context.getDependencyIds().add(view.id());
+            Projection projection = new PlanImporter(planning, context.getCatalog()).importPlan(view.plan());
+            return new Source(
+                    planning.checkRelation(projection.relation()),
+                    createFields(name.name(), view.columnNames(), projection.columns()));
+        }
+        TableDefinition table = RelationNames.getTable(context.getCatalog(), name);
+        context.getDependencyIds().add(table.id());
+        Relation.Scan scan = planning.createScan(table);
+        return new Source(scan, Scope.createFields(name.name(), table, scan.columns()));
+    }
+
+    static Source createSystemScan(
+            PlanningContext planning,
+            SystemObject object,
+            List<Expression> arguments,
+            List<ResultColumn> resultColumns) {
+        List<Column> columns = planning.createColumns(
+                resultColumns.stream().map(ResultColumn::type).toList());
+        return new Source(
+                new Relation.SystemScan(object.getQualifiedName(), arguments, columns),
+                createFields(
+                        object.name(),
+                        resultColumns.stream().map(ResultColumn::name).toList(),
+                        columns));
+    }
+
+    private Source createSource(@Nullable String relationName, BoundQuery query) {
+        Projection projection = query.materialize(context);
+        return new Source(
+                projection.relation(), createFields(relationName, query.names(), projection.columns()), query.order());
+    }
+
+    private static Source applyAlias(Source source, FromNode.@Nullable Alias alias) {
+        if (alias == null) {
+            return source;
+        }
+        List<Scope.Field> fields =
+                source.fields().stream().filter(field -> !field.qualifiedOnly()).toList();
+        List<String> names =
+                renameColumns(fields.stream().map(Scope.Field::name).toList(), alias.columnNames());
+        if (names.size() > fields.size()) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "table \"" + alias.name() + "\" has " + fields.size() + " columns available but " + names.size()
+                            + " columns specified");
+        }
+        return new Source(
+                source.relation(),
+                createFields(
+                        alias.name(),
+                        names,
+                        fields.stream().map(Scope.Field::column).toList()),
+                source.order());
+    }
+
+    /** Returns {@code newNames}, followed by the elements of {@code names} that they do not replace. */
+    static List<String> renameColumns(List<String> names, List<String> newNames) {
+        return Relations.concat(newNames, names.subList(Math.min(newNames.size(), names.size()), names.size()));
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Collects the aggregates of one SELECT, and rewrites the expressions that are evaluated after grouping. */
+final class Grouping {
+    private final BindContext context;
+    private final DeferredColumns deferred;
+    private final FromBinder.Source source;
+    private final Map<AggregateCall, Column> aggregates = new LinkedHashMap<>();
+    private final Map<Expression, Column> keysByExpression = new LinkedHashMap<>();
+    private final Set<Integer> rewrittenIds = new HashSet<>();
+    private Relation input = Relation.UNIT;
+    private BitSet inputIds = new BitSet();
+
+    Grouping(BindContext context, DeferredColumns deferred, FromBinder.Source source) {
+        this.context = context;
+        this.deferred = deferred;
+        this.source = source;
+    }
+
+    List<AggregateCall.Ordering> getInputOrder() {
+        return source.order();
+    }
+
+    boolean hasAggregates() {
+        return !aggregates.isEmpty();
+    }
+
+    Column addAggregate(AggregateCall call) {
+        List<Expression> operands = call.getOperands();
+        BitSet readIds = ColumnSets.collectIds(operands);
+        if (!readIds.isEmpty()
+                && !readIds.intersects(Relations.getOutputIds(source.relation()))
+                && operands.stream().noneMatch(deferred::isReadBy)) {
+            throw SqlException.createUnsupported("an aggregate over only the columns of an outer query");
+        }
+        return aggregates.computeIfAbsent(call, _ -> context.getPlanning().createColumn(call.type()));
+    }
+
+    /** Sets the rows to group, after all aggregates have been added. */
+    void setInput(Relation rows, List<Expression> keys) {
+        BitSet aggregateIds = ColumnSets.collectIds(List.copyOf(aggregates.values()));
+        if (keys.stream().anyMatch(key -> ColumnSets.readsAny(key, aggregateIds))) {
+            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+        }
+        List<Expression> operands = new ArrayList<>(keys);
+        aggregates.keySet().forEach(call -> operands.addAll(call.getOperands()));
+        Projection projection = context.getPlanning().materialize(deferred.attachColumns(rows, operands), keys);
+        for (int index = 0; index < keys.size(); index++) {
+            keysByExpression.put(keys.get(index), projection.columns().get(index));
+        }
+        input = projection.relation();
+        inputIds = Relations.getOutputIds(input);
+    }
+
+    /** Returns {@code expression} over the group keys and aggregates. */
+    Expression rewrite(Expression expression) {
+        Column key = keysByExpression.get(expression);
+        if (key != null && !ColumnSets.readsNoColumn(expression)) {
+            return key;
+        }
+        if (!(expression instanceof Column column)) {
+            return Expressions.mapChildren(expression, this::rewrite);
+        }
+        if (inputIds.get(column.index()) && !keysByExpression.containsValue(column)) {
+            if (!isDeterminedByKeys(input, column)) {
+                throw createUngroupedError(column);
+            }
+            keysByExpression.put(column, column);
+        } else if (rewrittenIds.add(column.index())) {
+            deferred.rewriteProducer(column, this::rewrite);
+        }
+        return column;
+    }
+
+    /** Returns the groups, after all expressions have been rewritten. */
+    Relation buildRelation() {
+        return new Relation.Aggregate(
+                input,
+                Relations.removeDuplicates(List.copyOf(keysByExpression.values())),
+                List.copyOf(aggregates.values()),
+                List.copyOf(aggregates.keySet()));
+    }
+
+    /** Returns whether {@code column} belongs to a table whose primary key is among the group keys. */
+    private boolean isDeterminedByKeys(Relation relation, Column column) {
+        if (relation instanceof Relation.Scan scan) {
+            return scan.columns().contains(column)
+                    && keysByExpression
+                            .values()
+                            .containsAll(scan.getColumns(scan.table().primaryKey()));
+        }
+        return Relations.getInputs(relation).stream().anyMatch(child -> isDeterminedByKeys(child, column));
+    }
+
+    private SqlException createUngroupedError(Column column) {
+        String name = source.fields().stream()
+                .filter(field -> field.column().equals(column))
+                .map(field -> (field.relationName() == null ? "" : field.relationName() + ".") + field.name())
+                .findFirst()
+                .orElse("?column?");
+        return new SqlException(
+                SqlState.GROUPING_ERROR,
+                "column \"" + name + "\" must appear in the GROUP BY clause or be used in an aggregate function");
+    }
+}

@@ -1,0 +1,161 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QueryNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Binds INSERT and COPY FROM: converts the given values, and completes each row with defaults. */
+final class InsertBinder {
+    private final BindContext context;
+    private final Scope outer;
+    private final WriteTarget target;
+    private final TableDefinition table;
+    private final ExpressionBinder defaultBinder;
+
+    /** The values of the specified columns, by position. */
+    private final Map<Integer, Expression> values = new HashMap<>();
+
+    InsertBinder(BindContext context, DataStatement.Target node, Scope outer) {
+        this.context = context;
+        this.outer = outer;
+        target = new WriteTarget(context, node, outer);
+        table = target.getTable();
+        defaultBinder = target.createBinder("DEFAULT expressions", List.of());
+    }
+
+    BoundWrite bindInsert(DataStatement.Insert insert) {
+        List<Integer> positions = RelationNames.getColumns(table, insert.columnNames());
+        QueryNode source = insert.source();
+        Relation rows = Relation.UNIT;
+        if (source != null) {
+            rows = source.isBodyOnly() && source.body() instanceof QueryNode.ValuesList list
+                    ? bindValues(insert, list, positions)
+                    : bindQuery(insert, source, positions);
+        }
+        Projection proposed = completeRows(rows);
+        return insert.onConflict() == null
+                ? finishInsert(proposed)
+                : new ConflictBinder(context, target, insert.onConflict()).bindConflicts(proposed);
+    }
+
+    /** Binds the insertion of {@code rows}, whose columns already have the types of those at {@code positions}. */
+    BoundWrite bindRows(Projection rows, List<Integer> positions) {
+        for (int index = 0; index < positions.size(); index++) {
+            values.put(positions.get(index), rows.columns().get(index));
+        }
+        return finishInsert(completeRows(rows.relation()));
+    }
+
+    private Relation bindQuery(DataStatement.Insert insert, QueryNode source, List<Integer> positions) {
+        BoundQuery query = new QueryBinder(context, false).bindQuery(source, outer);
+        checkWidth(insert, query.outputs().size(), positions);
+        for (int index = 0; index < query.outputs().size(); index++) {
+            values.put(
+                    positions.get(index),
+                    convertValue(insert, positions.get(index), query.outputs().get(index)));
+        }
+        return query.relation();
+    }
+
+    /** A column that is DEFAULT in only some rows gets a second column that marks those rows. */
+    private Relation bindValues(DataStatement.Insert insert, QueryNode.ValuesList list, List<Integer> positions) {
+        int width = ValuesBinder.getWidth(list);
+        checkWidth(insert, width, positions);
+        ValuesBinder binder = new ValuesBinder(context, outer);
+        long[] defaultCounts = IntStream.range(0, width)
+                .mapToLong(index -> list.rows().stream()
+                        .filter(row -> row.get(index) instanceof ExpressionNode.Default)
+                        .count())
+                .toArray();
+        List<Integer> mixedIndexes = IntStream.range(0, width)
+                .filter(index -> defaultCounts[index] > 0
+                        && defaultCounts[index] < list.rows().size())
+                .boxed()
+                .toList();
+        List<List<Expression>> rows = new ArrayList<>();
+        for (List<ExpressionNode> nodes : list.rows()) {
+            List<Expression> row = new ArrayList<>();
+            for (int index = 0; index < width; index++) {
+                int position = positions.get(index);
+                row.add(
+                        nodes.get(index) instanceof ExpressionNode.Default
+                                ? new Constant(
+                                        null, table.columns().get(position).type())
+                                : convertValue(
+                                        insert,
+                                        position,
+                                        binder.getExpressionBinder().bind(nodes.get(index))));
+            }
+            mixedIndexes.forEach(index ->
+                    row.add(nodes.get(index) instanceof ExpressionNode.Default ? Expressions.TRUE : Expressions.FALSE));
+            rows.add(row);
+        }
+        Projection relation = binder.buildRelation(rows);
+        for (int index = 0; index < width; index++) {
+            int position = positions.get(index);
+            Column value = relation.columns().get(index);
+            if (defaultCounts[index] == 0) {
+                values.put(position, value);
+            } else if (mixedIndexes.contains(index)) {
+                Column isDefault = relation.columns().get(width + mixedIndexes.indexOf(index));
+                values.put(
+                        position,
+                        new Expression.Case(
+                                List.of(isDefault), List.of(target.createDefault(position, defaultBinder)), value));
+            }
+        }
+        return relation.relation();
+    }
+
+    private static void checkWidth(DataStatement.Insert insert, int width, List<Integer> positions) {
+        if (width > positions.size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+        }
+        if (width < insert.columnNames().size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+        }
+    }
+
+    private Expression convertValue(DataStatement.Insert insert, int position, Expression value) {
+        ColumnDefinition column = table.columns().get(position);
+        if (column.generatedAlways() && !insert.overridingSystemValue()) {
+            throw SqlError.of(
+                            SqlState.GENERATED_ALWAYS,
+                            "cannot insert a non-DEFAULT value into column \"" + column.name() + "\"")
+                    .withHint("Use OVERRIDING SYSTEM VALUE to override.")
+                    .toException();
+        }
+        return context.castForColumn(value, column);
+    }
+
+    private Projection completeRows(Relation rows) {
+        return target.computeRow(
+                rows,
+                IntStream.range(0, table.columns().size())
+                        .mapToObj(position -> values.get(position) instanceof Expression value
+                                ? value
+                                : target.createDefault(position, defaultBinder))
+                        .toList());
+    }
+
+    private BoundWrite finishInsert(Projection row) {
+        return target.finishWrite(
+                row, null, target.checkNewRow(row.columns(), BoundWrite.createRow(row.columns())), List.of());
+    }
+}

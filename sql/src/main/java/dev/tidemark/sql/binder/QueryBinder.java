@@ -1,0 +1,157 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.PlanImporter;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QueryNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a query: its WITH clause, its body, and the ordering and limit of the body's rows. */
+final class QueryBinder {
+    private final BindContext context;
+    private final boolean isCommonTable;
+
+    /** If {@code isCommonTable}, all output columns break the ties of a LIMIT, so that every reference sees the same rows. */
+    QueryBinder(BindContext context, boolean isCommonTable) {
+        this.context = context;
+        this.isCommonTable = isCommonTable;
+    }
+
+    BoundQuery bindQuery(QueryNode query, Scope outer) {
+        BoundQuery bound = context.getPlanning()
+                .runNested(() -> bindWithCommonTables(query.commonTables(), outer, scope -> bindBody(query, scope)));
+        context.getPlanning().checkRelation(bound.relation());
+        return bound;
+    }
+
+    /** Runs {@code binding} in a scope that has {@code nodes}, and then binds the unreferenced ones for their errors and parameter types. */
+    <T> T bindWithCommonTables(List<QueryNode.CommonTable> nodes, Scope outer, Function<Scope, T> binding) {
+        List<Scope.CommonTable> tables = new ArrayList<>();
+        Scope scope = outer;
+        for (QueryNode.CommonTable node : nodes) {
+            tables.add(new Scope.CommonTable(node, scope));
+            scope = scope.addCommonTable(tables.getLast());
+        }
+        T result = binding.apply(scope);
+        for (Scope.CommonTable table : tables.reversed()) {
+            if (!table.isReferenced) {
+                bindQuery(table.node.query(), table.definitionScope);
+            }
+        }
+        return result;
+    }
+
+    private BoundQuery bindBody(QueryNode query, Scope scope) {
+        return switch (query.body()) {
+            case QueryNode.Select select ->
+                new SelectBinder(context, select, scope)
+                        .bindSelect(query.order(), selected -> applyLimit(selected, query, scope));
+            case QueryNode.ValuesList values -> applyOrder(bindValues(values, scope), query, scope);
+            case QueryNode.SetOperation operation ->
+                applyOrder(
+                        new SetOperationBinder(context)
+                                .bindOperation(
+                                        operation,
+                                        operation.inputs().stream()
+                                                .map(input -> bindQuery(input, scope))
+                                                .toList()),
+                        query,
+                        scope);
+            case QueryNode.Nested nested -> applyOrder(bindQuery(nested.query(), scope), query, scope);
+        };
+    }
+
+    private BoundQuery bindValues(QueryNode.ValuesList values, Scope scope) {
+        ValuesBinder binder = new ValuesBinder(context, scope);
+        int width = ValuesBinder.getWidth(values);
+        List<List<Expression>> rows = values.rows().stream()
+                .<List<Expression>>map(
+                        row -> new ArrayList<>(binder.getExpressionBinder().bindAll(row)))
+                .toList();
+        for (int position = 0; position < width; position++) {
+            int column = position;
+            List<Expression> unified = context.unifyTypes(
+                    "VALUES", rows.stream().map(row -> row.get(column)).toList());
+            for (int index = 0; index < rows.size(); index++) {
+                rows.get(index).set(position, unified.get(index));
+            }
+        }
+        return BoundQuery.of(
+                binder.buildRelation(rows),
+                IntStream.rangeClosed(1, width)
+                        .mapToObj(number -> "column" + number)
+                        .toList());
+    }
+
+    /** Applies the clauses of {@code query} to a body whose input columns they cannot see. */
+    private BoundQuery applyOrder(BoundQuery body, QueryNode query, Scope scope) {
+        if (query.order().isEmpty()) {
+            return applyLimit(body, query, scope);
+        }
+        Projection projection = body.materialize(context);
+        List<Expression> outputs = List.copyOf(projection.columns());
+        ExpressionBinder binder = new ExpressionBinder(
+                context,
+                scope.createChild(FromBinder.createFields(null, body.names(), projection.columns())),
+                Clause.createScalarClause("this ORDER BY"));
+        return applyLimit(
+                new BoundQuery(
+                        projection.relation(),
+                        body.names(),
+                        outputs,
+                        context.toSortKeys(new SelectList(body.names(), outputs).bindOrder(query.order(), binder))),
+                query,
+                scope);
+    }
+
+    private BoundQuery applyLimit(BoundQuery body, QueryNode query, Scope scope) {
+        if (query.limit() == null && query.offset() == null) {
+            return body;
+        }
+
+        List<AggregateCall.Ordering> order = body.order();
+        if (isCommonTable) {
+            BitSet readIds = ColumnSets.collectIds(body.outputs());
+            order = PlanImporter.breakTies(
+                    order,
+                    Relations.getOutputs(body.relation()).stream()
+                            .filter(column -> readIds.get(column.index()))
+                            .toList());
+        }
+        return new BoundQuery(
+                new Relation.TopK(
+                        body.relation(),
+                        List.of(),
+                        order,
+                        bindRowCount(query.limit(), "LIMIT", scope),
+                        bindRowCount(query.offset(), "OFFSET", scope)),
+                body.names(),
+                body.outputs(),
+                body.order());
+    }
+
+    private @Nullable Expression bindRowCount(@Nullable ExpressionNode node, String clauseName, Scope scope) {
+        if (node == null) {
+            return null;
+        }
+        ExpressionBinder binder = new ExpressionBinder(context, scope, Clause.createScalarClause(clauseName));
+        Expression count = binder.coerceArgument(binder.bind(node), SqlType.INT8, clauseName);
+        if (!ColumnSets.readsNoColumn(count)) {
+            throw SqlException.createUnsupported("a column reference in " + clauseName);
+        }
+        return Expressions.foldConstants(Expressions.seedVolatileCalls(count, context::allocateCallSite, List.of()));
+    }
+}

@@ -1,0 +1,189 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QueryNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The names that an expression can see: those of its own query level, and then those of the enclosing ones. */
+final class Scope {
+    static final Scope EMPTY = new Scope(null, List.of(), null, null);
+
+    private final @Nullable Scope parent;
+    private final List<Field> fields;
+    private final @Nullable CommonTable commonTable;
+    private final @Nullable List<Expression> macroArguments;
+    private @Nullable Map<String, List<Field>> fieldsByName;
+
+    /**
+     * A visible column.
+     *
+     * @param qualifiedOnly whether {@code *} and unqualified names skip it, as they do a column that USING has merged
+     */
+    record Field(@Nullable String relationName, String name, Column column, boolean qualifiedOnly) {}
+
+    /** A WITH query. Each reference binds it again, in the scope of its definition. */
+    static final class CommonTable {
+        final QueryNode.CommonTable node;
+        final Scope definitionScope;
+        boolean isReferenced;
+
+        CommonTable(QueryNode.CommonTable node, Scope definitionScope) {
+            this.node = node;
+            this.definitionScope = definitionScope;
+        }
+    }
+
+    private Scope(
+            @Nullable Scope parent,
+            List<Field> fields,
+            @Nullable CommonTable commonTable,
+            @Nullable List<Expression> macroArguments) {
+        this.parent = parent;
+        this.fields = fields;
+        this.commonTable = commonTable;
+        this.macroArguments = macroArguments;
+    }
+
+    /** Returns the scope of a macro's body, in which parameters stand for {@code arguments}. */
+    static Scope createForMacro(List<Expression> arguments) {
+        return new Scope(null, List.of(), null, arguments);
+    }
+
+    /** Returns the fields of the columns of {@code table} that are not hidden. */
+    static List<Field> createFields(String relationName, TableDefinition table, List<Column> columns) {
+        return IntStream.range(0, columns.size())
+                .filter(position -> !table.columns().get(position).hidden())
+                .mapToObj(position ->
+                        new Field(relationName, table.columns().get(position).name(), columns.get(position), false))
+                .toList();
+    }
+
+    /** Returns the fields of both sides of a join, which must not share a relation name. */
+    static List<Field> combineFields(List<Field> left, List<Field> right) {
+        Set<String> leftNames =
+                left.stream().map(Field::relationName).filter(Objects::nonNull).collect(Collectors.toSet());
+        for (Field field : right) {
+            if (leftNames.contains(field.relationName())) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_ALIAS,
+                        "table name \"" + field.relationName() + "\" specified more than once");
+            }
+        }
+        return Relations.concat(left, right);
+    }
+
+    Scope createChild(List<Field> childFields) {
+        return new Scope(this, childFields, null, macroArguments);
+    }
+
+    Scope addCommonTable(CommonTable table) {
+        return new Scope(this, List.of(), table, macroArguments);
+    }
+
+    List<Field> getFields() {
+        return fields;
+    }
+
+    @Nullable
+    List<Expression> getMacroArguments() {
+        return macroArguments;
+    }
+
+    @Nullable
+    CommonTable findCommonTable(String name) {
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            if (scope.commonTable != null && scope.commonTable.node.name().equals(name)) {
+                return scope.commonTable;
+            }
+        }
+        return null;
+    }
+
+    boolean hasOwnColumn(String name) {
+        return !findOwnFields(null, name).isEmpty();
+    }
+
+    Column resolveColumn(ExpressionNode.ColumnReference reference) {
+        String relationName = reference.relationName();
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            List<Field> matches = scope.findOwnFields(relationName, reference.name());
+            if (matches.size() > 1) {
+                throw createError(
+                        SqlState.AMBIGUOUS_COLUMN,
+                        "column reference \"" + reference.name() + "\" is ambiguous",
+                        reference);
+            }
+            if (!matches.isEmpty()) {
+                return matches.getFirst().column();
+            }
+            if (relationName != null && scope.hasOwnRelation(relationName)) {
+                throw createError(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column " + relationName + "." + reference.name() + " does not exist",
+                        reference);
+            }
+        }
+        if (relationName != null) {
+            throw createMissingRelationError(relationName)
+                    .withPosition(reference.position())
+                    .toException();
+        }
+        if (hasOwnRelation(reference.name())) {
+            throw SqlException.createUnsupported("a whole-row reference");
+        }
+        throw createError(SqlState.UNDEFINED_COLUMN, "column \"" + reference.name() + "\" does not exist", reference);
+    }
+
+    /** Returns the fields of {@code *}, or of {@code relationName.*}. */
+    List<Field> expandStar(@Nullable String relationName) {
+        if (relationName == null) {
+            return fields.stream().filter(field -> !field.qualifiedOnly()).toList();
+        }
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            if (scope.hasOwnRelation(relationName)) {
+                return scope.fields.stream()
+                        .filter(field -> relationName.equals(field.relationName()))
+                        .toList();
+            }
+        }
+        throw createMissingRelationError(relationName).toException();
+    }
+
+    private List<Field> findOwnFields(@Nullable String relationName, String name) {
+        if (fields.isEmpty()) {
+            return List.of();
+        }
+        if (fieldsByName == null) {
+            fieldsByName = fields.stream().collect(Collectors.groupingBy(Field::name));
+        }
+        return fieldsByName.getOrDefault(name, List.of()).stream()
+                .filter(field ->
+                        relationName == null ? !field.qualifiedOnly() : relationName.equals(field.relationName()))
+                .toList();
+    }
+
+    private boolean hasOwnRelation(String relationName) {
+        return fields.stream().anyMatch(field -> relationName.equals(field.relationName()));
+    }
+
+    private static SqlError createMissingRelationError(String relationName) {
+        return SqlError.of(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + relationName + "\"");
+    }
+
+    private static SqlException createError(SqlState state, String message, ExpressionNode.ColumnReference reference) {
+        return SqlError.of(state, message).withPosition(reference.position()).toException();
+    }
+}

@@ -1,0 +1,136 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.PlanImporter;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QueryNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+
+/** Binds one SELECT. Its clauses apply in the order FROM, WHERE, GROUP BY, HAVING, set-returning functions, DISTINCT and LIMIT. */
+final class SelectBinder {
+    private final BindContext context;
+    private final QueryNode.Select select;
+    private final DeferredColumns deferred;
+    private final FromBinder.Source source;
+    private final Scope scope;
+    private final Grouping grouping;
+    private Relation relation;
+    private List<Expression> outputs = List.of();
+    private List<Expression> distinctKeys = List.of();
+    private List<AggregateCall.Ordering> order = List.of();
+
+    SelectBinder(BindContext context, QueryNode.Select select, Scope outer) {
+        this.context = context;
+        this.select = select;
+        deferred = new DeferredColumns(context);
+        source = new FromBinder(context, outer).bindFromList(select.from());
+        scope = outer.createChild(source.fields());
+        grouping = new Grouping(context, deferred, source);
+        relation = source.relation();
+    }
+
+    /** Subqueries that only the select list reads are evaluated after {@code limiter}, for the rows that it keeps. */
+    BoundQuery bindSelect(List<QueryNode.SortItem> orderItems, UnaryOperator<BoundQuery> limiter) {
+        if (select.from().isEmpty() && select.items().contains(new QueryNode.AllColumns(null))) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+        }
+        ExpressionBinder binder =
+                new ExpressionBinder(context, scope, new Clause("a select list", deferred, grouping, true, true));
+        SelectList list = SelectList.bindItems(select.items(), binder);
+        if (select.where() != null) {
+            relation = deferred.applyFilter(
+                    relation,
+                    new ExpressionBinder(context, scope, Clause.createRowClause("WHERE", deferred))
+                            .bindCondition(select.where(), "WHERE"));
+        }
+        Expression having = select.having() == null
+                ? Expressions.TRUE
+                : new ExpressionBinder(context, scope, new Clause("HAVING", deferred, grouping, false, true))
+                        .bindCondition(select.having(), "HAVING");
+        outputs = list.outputs();
+        order = list.bindOrder(orderItems, binder);
+        distinctKeys = select.distinctOn().stream()
+                .map(node -> list.bindKey(node, "DISTINCT ON", false, binder))
+                .toList();
+        if (select.groupBy() != null || select.having() != null || grouping.hasAggregates()) {
+            applyGrouping(list, having);
+        } else if (order.isEmpty() && !select.distinct() && distinctKeys.isEmpty()) {
+            order = source.order();
+        }
+        relation = deferred.attachColumns(deferred.attachSetFunctions(relation), Relations.getSortKeys(order));
+        if (select.distinct()) {
+            applyDistinct();
+        } else if (!distinctKeys.isEmpty()) {
+            applyDistinctOn();
+        }
+        order = context.toSortKeys(order);
+        BoundQuery limited = limiter.apply(new BoundQuery(relation, list.names(), outputs, order));
+        return new BoundQuery(deferred.attachColumns(limited.relation(), outputs), list.names(), outputs, order);
+    }
+
+    private void applyGrouping(SelectList list, Expression having) {
+        ExpressionBinder binder = new ExpressionBinder(context, scope, Clause.createRowClause("GROUP BY", deferred));
+        List<Expression> keys = new ArrayList<>();
+        for (ExpressionNode item : Objects.requireNonNullElse(select.groupBy(), List.<ExpressionNode>of())) {
+            for (ExpressionNode node :
+                    item instanceof ExpressionNode.RowConstructor row ? row.elements() : List.of(item)) {
+                keys.add(list.bindKey(node, "GROUP BY", true, binder));
+                SelectList.checkColumnCount(keys.size());
+            }
+        }
+        grouping.setInput(relation, keys);
+        outputs = Relations.mapAll(outputs, grouping::rewrite);
+        order = Relations.mapOrder(order, grouping::rewrite);
+        distinctKeys = Relations.mapAll(distinctKeys, grouping::rewrite);
+        Expression groupFilter = grouping.rewrite(having);
+        relation = deferred.applyFilter(grouping.buildRelation(), groupFilter);
+    }
+
+    private void applyDistinct() {
+        List<Expression> keys = Relations.mapAll(outputs, context::resolveUnknown);
+        Projection projection = context.getPlanning().materialize(deferred.attachColumns(relation, keys), keys);
+        order = Relations.mapOrder(order, key -> {
+            if (!keys.contains(key)) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+            }
+            return projection.columns().get(keys.indexOf(key));
+        });
+        outputs = List.copyOf(projection.columns());
+        relation = Relations.createDistinct(projection.relation(), projection.columns());
+    }
+
+    private void applyDistinctOn() {
+        List<Expression> sortKeys = Relations.getSortKeys(order);
+        List<Expression> leadingKeys =
+                sortKeys.stream().takeWhile(distinctKeys::contains).toList();
+        if (leadingKeys.size() < sortKeys.size() && !leadingKeys.containsAll(distinctKeys)) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+        }
+        Projection groups =
+                context.getPlanning().materialize(deferred.attachColumns(relation, distinctKeys), distinctKeys);
+        BitSet readIds = ColumnSets.collectIds(outputs);
+        // The selected columns break ties, so the choice does not depend on which of them an enclosing query reads.
+        List<Column> selected = Relations.getOutputs(groups.relation()).stream()
+                .filter(column -> readIds.get(column.index()))
+                .toList();
+        relation = Relations.keepFirstRow(
+                groups.relation(), groups.columns(), PlanImporter.breakTies(context.toSortKeys(order), selected));
+    }
+}

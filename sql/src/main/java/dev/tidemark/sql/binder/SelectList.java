@@ -1,0 +1,85 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QueryNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The bound columns of a select list or RETURNING list. */
+record SelectList(List<String> names, List<Expression> outputs) {
+    static SelectList bindItems(List<QueryNode.SelectItem> items, ExpressionBinder binder) {
+        List<String> names = new ArrayList<>();
+        List<Expression> outputs = new ArrayList<>();
+        for (QueryNode.SelectItem item : items) {
+            switch (item) {
+                case QueryNode.SingleColumn column -> {
+                    names.add(ColumnNames.getName(column));
+                    outputs.add(binder.bind(column.expression()));
+                }
+                case QueryNode.AllColumns all ->
+                    binder.getScope().expandStar(all.relationName()).forEach(field -> {
+                        names.add(field.name());
+                        outputs.add(field.column());
+                    });
+            }
+            checkColumnCount(outputs.size());
+        }
+        return new SelectList(names, outputs);
+    }
+
+    static void checkColumnCount(int count) {
+        if (count > Limits.MAX_COLUMN_COUNT) {
+            throw new SqlException(
+                    SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + Limits.MAX_COLUMN_COUNT + " entries");
+        }
+    }
+
+    /** Binds an item of {@code clauseName}, which may be the position or name of an output, or else an expression over the input. */
+    Expression bindKey(ExpressionNode node, String clauseName, boolean prefersInput, ExpressionBinder binder) {
+        Expression key = null;
+        if (node instanceof ExpressionNode.Literal literal) {
+            if (!literal.type().equals(SqlType.INT4) || !(literal.value() instanceof Long position)) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clauseName);
+            }
+            if (position < 1 || position > outputs.size()) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        clauseName + " position " + position + " is not in select list");
+            }
+            key = outputs.get(position.intValue() - 1);
+        } else if (node instanceof ExpressionNode.ColumnReference column
+                && column.relationName() == null
+                && !(prefersInput && binder.getScope().hasOwnColumn(column.name()))) {
+            key = findOutput(column.name(), clauseName);
+        }
+        return binder.getContext().resolveUnknown(key != null ? key : binder.bind(node));
+    }
+
+    List<AggregateCall.Ordering> bindOrder(List<QueryNode.SortItem> items, ExpressionBinder binder) {
+        checkColumnCount(items.size());
+        return items.stream()
+                .map(item -> new AggregateCall.Ordering(
+                        bindKey(item.expression(), "ORDER BY", false, binder), item.descending(), item.nullsFirst()))
+                .toList();
+    }
+
+    private @Nullable Expression findOutput(String name, String clauseName) {
+        List<Expression> matches = IntStream.range(0, names.size())
+                .filter(index -> names.get(index).equals(name))
+                .mapToObj(outputs::get)
+                .distinct()
+                .toList();
+        if (matches.size() > 1) {
+            throw new SqlException(SqlState.AMBIGUOUS_COLUMN, clauseName + " \"" + name + "\" is ambiguous");
+        }
+        return matches.isEmpty() ? null : matches.getFirst();
+    }
+}

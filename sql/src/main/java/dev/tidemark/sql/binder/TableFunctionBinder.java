@@ -1,0 +1,137 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.SystemObject;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.function.ResolvedCall;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.FromNode;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Binds a function in FROM. */
+final class TableFunctionBinder {
+    private final BindContext context;
+    private final PlanningContext planning;
+    private final DeferredColumns deferred;
+    private final ExpressionBinder binder;
+
+    TableFunctionBinder(BindContext context, Scope scope) {
+        this.context = context;
+        planning = context.getPlanning();
+        deferred = new DeferredColumns(context);
+        binder = new ExpressionBinder(context, scope, new Clause("functions in FROM", deferred, null, false, false));
+    }
+
+    FromBinder.Source bindFunction(FromNode.TableFunction node) {
+        String name = node.name().name();
+        // A function of one column gives that column the alias of the relation.
+        String columnName = node.alias() == null ? name : node.alias().name();
+        List<SystemObject.TableFunction> systemFunctions =
+                context.getSystemCatalog().findObjects(node.name(), SystemObject.TableFunction.class);
+        if (!systemFunctions.isEmpty()) {
+            return bindSystemFunction(node, systemFunctions);
+        }
+        if (!CallBinder.isBuiltIn(node.name()) || !Functions.isSetReturning(name)) {
+            Expression value =
+                    binder.bind(new ExpressionNode.Call(node.name(), node.arguments(), false, false, List.of(), null));
+            return createSource(
+                    node,
+                    deferred.attachColumns(Relation.UNIT, List.of(value)),
+                    List.of(columnName),
+                    List.of(context.resolveUnknown(value)),
+                    new Constant(1L, SqlType.INT8));
+        }
+        List<Expression> arguments = binder.bindAll(node.arguments());
+        Relation input = deferred.attachColumns(Relation.UNIT, arguments);
+        if (name.equals("unnest") && arguments.size() > 1) {
+            return bindParallelUnnest(node, input, arguments);
+        }
+        ResolvedCall call = context.getFunctions().resolveSetFunction(name, arguments);
+        List<Column> columns = planning.createColumns(call.types());
+        Column ordinality = planning.createColumn(SqlType.INT8);
+        Relation rows = new Relation.FlatMap(
+                input,
+                call.function(),
+                call.arguments(),
+                node.withOrdinality(),
+                node.withOrdinality() ? Relations.concat(columns, List.of(ordinality)) : columns);
+        return createSource(
+                node,
+                rows,
+                call.columnNames().equals(List.of(name)) ? List.of(columnName) : call.columnNames(),
+                columns,
+                ordinality);
+    }
+
+    /** Shorter arrays are padded with NULLs, which is what a subscript past the end yields. */
+    private FromBinder.Source bindParallelUnnest(FromNode.TableFunction node, Relation input, List<Expression> arrays) {
+        Functions functions = context.getFunctions();
+        Expression length = functions.resolveFunction(
+                "greatest",
+                Relations.mapAll(arrays, array -> functions.resolveFunction("cardinality", List.of(array))));
+        ResolvedCall series =
+                functions.resolveSetFunction("generate_series", List.of(new Constant(1L, SqlType.INT8), length));
+        Projection computed = planning.materialize(input, arrays);
+        Column index = planning.createColumn(SqlType.INT8);
+        Relation rows =
+                new Relation.FlatMap(computed.relation(), series.function(), series.arguments(), false, List.of(index));
+        return createSource(
+                node,
+                rows,
+                Collections.nCopies(arrays.size(), "unnest"),
+                Relations.mapAll(computed.columns(), array -> functions.resolveSubscript(array, index)),
+                index);
+    }
+
+    private FromBinder.Source bindSystemFunction(
+            FromNode.TableFunction node, List<SystemObject.TableFunction> overloads) {
+        if (node.withOrdinality()) {
+            throw SqlException.createUnsupported("WITH ORDINALITY for " + node.name());
+        }
+        List<Expression> arguments = binder.bindAll(node.arguments());
+        if (!arguments.stream().allMatch(ColumnSets::readsNoColumn)) {
+            throw SqlException.createUnsupported("a column or subquery in the arguments of " + node.name());
+        }
+        for (SystemObject.TableFunction overload : overloads) {
+            List<Expression> converted = CallBinder.convertArguments(context, arguments, overload.parameterTypes());
+            if (converted != null) {
+                return FromBinder.createSystemScan(planning, overload, converted, overload.columns());
+            }
+        }
+        throw new SqlException(
+                SqlState.UNDEFINED_FUNCTION,
+                "function " + node.name()
+                        + arguments.stream()
+                                .map(argument -> argument.type().toString())
+                                .collect(Collectors.joining(", ", "(", ")"))
+                        + " does not exist");
+    }
+
+    private FromBinder.Source createSource(
+            FromNode.TableFunction node,
+            Relation rows,
+            List<String> names,
+            List<? extends Expression> values,
+            Expression ordinality) {
+        Projection projection = planning.materialize(
+                rows, node.withOrdinality() ? Relations.concat(values, List.of(ordinality)) : values);
+        return new FromBinder.Source(
+                projection.relation(),
+                FromBinder.createFields(
+                        node.name().name(),
+                        node.withOrdinality() ? Relations.concat(names, List.of("ordinality")) : names,
+                        projection.columns()));
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.Predicates;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.RelationProperties;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.Plan.JoinKind;
+import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.FromNode;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds UPDATE and DELETE, which both change the existing rows that a join and a predicate select. */
+final class UpdateBinder {
+    private final WriteTarget target;
+    private final Relation.Scan scan;
+    private final FromBinder.Source others;
+    private final List<Scope.Field> fields;
+    private final Relation matches;
+
+    UpdateBinder(
+            BindContext context,
+            DataStatement.Target node,
+            List<FromNode> from,
+            @Nullable ExpressionNode where,
+            Scope outer) {
+        target = new WriteTarget(context, node, outer);
+        scan = context.getPlanning().createScan(target.getTable());
+        others = new FromBinder(context, outer).bindFromList(from);
+        fields = Scope.combineFields(target.createFields(scan.columns()), others.fields());
+        Expression predicate = where == null
+                ? Expressions.TRUE
+                : target.createBinder("WHERE", fields).bindCondition(where, "WHERE");
+        Relation product = new Relation.Join(JoinKind.INNER, scan, others.relation(), List.of());
+        BitSet productIds = Relations.getOutputIds(product);
+        List<Expression> plainConjuncts = Predicates.normalize(predicate).stream()
+                .filter(conjunct -> ColumnSets.readsOnly(conjunct, productIds))
+                .toList();
+        boolean joinsOnce = RelationProperties.isUniqueOn(
+                others.relation(), RelationProperties.findEquatedColumns(others.relation(), plainConjuncts));
+        Relation joined = target.getDeferred().applyFilter(product, predicate);
+        // A row that joins several times changes once.
+        matches = joinsOnce
+                ? joined
+                : Relations.keepFirstRow(joined, scan.getColumns(scan.table().primaryKey()), List.of());
+    }
+
+    BoundWrite bindUpdate(List<DataStatement.Assignment> assignments) {
+        Map<Integer, Expression> assigned = target.bindAssignments(assignments, target.createBinder("UPDATE", fields));
+        Projection newRow = target.computeRow(
+                matches,
+                IntStream.range(0, scan.columns().size())
+                        .mapToObj(position ->
+                                assigned.getOrDefault(position, scan.columns().get(position)))
+                        .toList());
+        Expression checked = Guards.checkConstraints(
+                scan.table(),
+                newRow.columns(),
+                assigned.keySet().stream().mapToInt(Integer::intValue),
+                BoundWrite.createRow(newRow.columns()));
+        return target.finishWrite(newRow, BoundWrite.createRow(scan.columns()), checked, others.fields());
+    }
+
+    BoundWrite bindDelete() {
+        return target.finishWrite(
+                new Projection(matches, scan.columns()), BoundWrite.createRow(scan.columns()), null, others.fields());
+    }
+}

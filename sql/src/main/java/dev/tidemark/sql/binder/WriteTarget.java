@@ -1,0 +1,166 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The table of one write, with the logic that INSERT, UPDATE and DELETE share. */
+final class WriteTarget {
+    private final BindContext context;
+    private final DataStatement.Target node;
+    private final Scope outer;
+    private final TableDefinition table;
+    private final DeferredColumns deferred;
+
+    WriteTarget(BindContext context, DataStatement.Target node, Scope outer) {
+        this.context = context;
+        this.node = node;
+        this.outer = outer;
+        if (context.getSystemCatalog().hasRelation(node.table())) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + node.table() + "\" is a system catalog");
+        }
+        if (RelationNames.findView(context.getCatalog(), node.table()) instanceof ViewDefinition view) {
+            throw view.materialized()
+                    ? new SqlException(
+                            SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"" + view.name() + "\"")
+                    : SqlException.createUnsupported("writing to a view");
+        }
+        table = RelationNames.getTable(context.getCatalog(), node.table());
+        deferred = new DeferredColumns(context);
+    }
+
+    TableDefinition getTable() {
+        return table;
+    }
+
+    DeferredColumns getDeferred() {
+        return deferred;
+    }
+
+    List<Scope.Field> createFields(List<Column> row) {
+        return Scope.createFields(Objects.requireNonNullElse(node.alias(), table.name()), table, row);
+    }
+
+    ExpressionBinder createBinder(String clauseName, List<Scope.Field> fields) {
+        return new ExpressionBinder(context, outer.createChild(fields), Clause.createRowClause(clauseName, deferred));
+    }
+
+    /** Returns the value of the column at {@code position} in a row that does not specify it. */
+    Expression createDefault(int position, ExpressionBinder binder) {
+        ColumnDefinition column = table.columns().get(position);
+        if (column.sequenceId() != null) {
+            return context.castForColumn(deferred.addOrdinal(column.sequenceId()), column);
+        }
+        if (column.hidden()) {
+            return Intrinsics.createRowId(deferred.addOrdinal(null));
+        }
+        return column.defaultValue() == null
+                ? new Constant(null, column.type())
+                : binder.seedVolatileCalls(column.defaultValue());
+    }
+
+    /** Returns the new value of each assigned column, by position. */
+    Map<Integer, Expression> bindAssignments(List<DataStatement.Assignment> assignments, ExpressionBinder binder) {
+        Map<Integer, Expression> values = new TreeMap<>();
+        for (DataStatement.Assignment assignment : assignments) {
+            List<Integer> positions = assignment.columnNames().stream()
+                    .map(name -> RelationNames.getColumn(table, name))
+                    .toList();
+            List<Expression> assigned = bindAssignedValues(assignment, positions, binder);
+            for (int index = 0; index < positions.size(); index++) {
+                if (values.put(positions.get(index), assigned.get(index)) != null) {
+                    throw new SqlException(
+                            SqlState.SYNTAX_ERROR,
+                            "multiple assignments to same column \""
+                                    + assignment.columnNames().get(index) + "\"");
+                }
+            }
+        }
+        return values;
+    }
+
+    private List<Expression> bindAssignedValues(
+            DataStatement.Assignment assignment, List<Integer> positions, ExpressionBinder binder) {
+        if (assignment.isRow() && assignment.value() instanceof ExpressionNode.Subquery subquery) {
+            List<Expression> row = checkValueCount(binder.bindRow(subquery), positions);
+            return IntStream.range(0, row.size())
+                    .mapToObj(index -> convertAssignedValue(positions.get(index), row.get(index)))
+                    .toList();
+        }
+        List<ExpressionNode> nodes = checkValueCount(
+                assignment.isRow() && assignment.value() instanceof ExpressionNode.RowConstructor row
+                        ? row.elements()
+                        : List.of(assignment.value()),
+                positions);
+        return IntStream.range(0, nodes.size())
+                .mapToObj(index -> nodes.get(index) instanceof ExpressionNode.Default
+                        ? createDefault(positions.get(index), binder)
+                        : convertAssignedValue(positions.get(index), binder.bind(nodes.get(index))))
+                .toList();
+    }
+
+    private static <T> List<T> checkValueCount(List<T> values, List<Integer> positions) {
+        if (values.size() != positions.size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+        }
+        return values;
+    }
+
+    private Expression convertAssignedValue(int position, Expression value) {
+        ColumnDefinition column = table.columns().get(position);
+        if (column.generatedAlways()) {
+            throw new SqlException(
+                    SqlState.GENERATED_ALWAYS, "column \"" + column.name() + "\" can only be updated to DEFAULT");
+        }
+        return context.castForColumn(value, column);
+    }
+
+    /** Returns {@code relation} with a column for each of {@code values}. */
+    Projection computeRow(Relation relation, List<Expression> values) {
+        return context.getPlanning().materialize(deferred.attachColumns(relation, values), values);
+    }
+
+    /** Returns {@code value}, unless the new {@code row} violates a constraint. */
+    Expression checkNewRow(List<Column> row, Expression value) {
+        return Guards.checkConstraints(table, row, IntStream.range(0, row.size()), value);
+    }
+
+    /** Adds the RETURNING clause, which sees {@code row} as the table, and {@code otherFields}. */
+    BoundWrite finishWrite(
+            Projection row, @Nullable Expression oldRow, @Nullable Expression newRow, List<Scope.Field> otherFields) {
+        BoundWrite write = BoundWrite.create(table.id(), row.relation(), oldRow, newRow);
+        if (node.returning().isEmpty()) {
+            return write;
+        }
+        SelectList list = SelectList.bindItems(
+                node.returning(),
+                createBinder("RETURNING", Relations.concat(createFields(row.columns()), otherFields)));
+        List<Expression> values = Relations.mapAll(list.outputs(), context::resolveUnknown);
+        return new BoundWrite(
+                table.id(),
+                deferred.attachColumns(row.relation(), values),
+                Relations.concat(
+                        write.outputs().subList(0, StatementPlan.Write.RETURNING_ROW),
+                        List.of(BoundWrite.createRow(values))),
+                Binder.describeColumns(list.names(), values));
+    }
+}

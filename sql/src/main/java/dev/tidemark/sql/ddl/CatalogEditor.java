@@ -1,0 +1,184 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.UserDefinition;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.function.ObjectIds;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.statement.DdlStep;
+import dev.tidemark.sql.syntax.Definition;
+import dev.tidemark.sql.syntax.QualifiedName;
+import dev.tidemark.sql.value.Texts;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Accumulates the changes of one DDL step. */
+public final class CatalogEditor {
+
+    private final Catalog original;
+    private final Map<Integer, TableDefinition> tables;
+    private final Map<Integer, ViewDefinition> views;
+    private final Map<String, UserDefinition> users;
+    private final Map<String, String> settings;
+    private final List<SqlError> notices = new ArrayList<>();
+    private int nextId;
+
+    /** A name in the namespace that tables, views and indexes share. {@code ownerId} is the id of the table or view. */
+    record NamedRelation(Definition.ObjectKind kind, int ownerId) {}
+
+    public CatalogEditor(Catalog original) {
+        this.original = original;
+        tables = new TreeMap<>(original.tables());
+        views = new TreeMap<>(original.views());
+        users = new TreeMap<>(original.users());
+        settings = new TreeMap<>(original.settings());
+        nextId = original.nextId();
+    }
+
+    /** Returns the catalog with the changes so far, as the next version. */
+    public Catalog buildCatalog() {
+        return createCatalog(original.version() + 1);
+    }
+
+    private Catalog createCatalog(long version) {
+        return new Catalog(
+                version,
+                nextId,
+                Collections.unmodifiableMap(new TreeMap<>(tables)),
+                Collections.unmodifiableMap(new TreeMap<>(views)),
+                Collections.unmodifiableMap(new TreeMap<>(users)),
+                Collections.unmodifiableMap(new TreeMap<>(settings)));
+    }
+
+    DdlStep.Result buildResult(StatementPlan.@Nullable Write write) {
+        boolean isUnchanged = write == null && createCatalog(original.version()).equals(original);
+        return new DdlStep.Result(isUnchanged ? null : buildCatalog(), write, List.copyOf(notices));
+    }
+
+    public int allocateId() {
+        return nextId++;
+    }
+
+    public Map<Integer, TableDefinition> getTables() {
+        return tables;
+    }
+
+    public Map<Integer, ViewDefinition> getViews() {
+        return views;
+    }
+
+    Map<String, UserDefinition> getUsers() {
+        return users;
+    }
+
+    Map<String, String> getSettings() {
+        return settings;
+    }
+
+    public void putTable(TableDefinition table) {
+        tables.put(table.id(), table);
+    }
+
+    void addNotice(SqlState state, String message) {
+        notices.add(SqlError.of(state, message));
+    }
+
+    /** Throws the error, or only adds it as a notice if the statement has IF EXISTS or IF NOT EXISTS. */
+    void reportConflict(boolean isTolerated, SqlState state, String message) {
+        if (!isTolerated) {
+            throw new SqlException(state, message);
+        }
+        addNotice(message.endsWith("already exists") ? state : SqlState.SUCCESSFUL_COMPLETION, message + ", skipping");
+    }
+
+    @Nullable
+    NamedRelation findRelation(String name) {
+        for (TableDefinition table : tables.values()) {
+            if (table.kind() != TableKind.BASE) {
+                continue;
+            }
+            if (table.name().equals(name)) {
+                return new NamedRelation(Definition.ObjectKind.TABLE, table.id());
+            }
+            if ((ObjectIds.hasDeclaredPrimaryKey(table)
+                            && table.primaryKeyName().equals(name))
+                    || table.indexes().stream().anyMatch(index -> index.name().equals(name))) {
+                return new NamedRelation(Definition.ObjectKind.INDEX, table.id());
+            }
+        }
+        for (ViewDefinition view : views.values()) {
+            if (view.name().equals(name)) {
+                return new NamedRelation(getKind(view), view.id());
+            }
+            if (view.indexes().stream().anyMatch(index -> index.name().equals(name))) {
+                return new NamedRelation(Definition.ObjectKind.INDEX, view.id());
+            }
+        }
+        return null;
+    }
+
+    static Definition.ObjectKind getKind(ViewDefinition view) {
+        return view.materialized() ? Definition.ObjectKind.MATERIALIZED_VIEW : Definition.ObjectKind.VIEW;
+    }
+
+    /** Returns whether a relation may be created as {@code name}. A name in use is an error unless {@code ifNotExists}. */
+    boolean checkNewName(QualifiedName name, boolean ifNotExists) {
+        if (!name.canResolveIn(QualifiedName.PUBLIC_SCHEMA)) {
+            throw ObjectIds.SCHEMA_NAMES.containsValue(name.schema())
+                    ? new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create \"" + name + "\"")
+                    : new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name.schema() + "\" does not exist");
+        }
+        return checkNewName(name.name(), ifNotExists);
+    }
+
+    boolean checkNewName(String name, boolean ifNotExists) {
+        if (name.startsWith("$")) {
+            throw new SqlException(
+                    SqlState.RESERVED_NAME, "relation name \"" + name + "\" is reserved because it starts with \"$\"");
+        }
+        boolean isUnused = findRelation(name) == null;
+        if (!isUnused) {
+            reportConflict(ifNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+        }
+        return isUnused;
+    }
+
+    /** Returns {@code name} if it is present and unused, or else a generated one. */
+    String chooseIndexName(@Nullable String name, String ownerName, List<String> columnNames, String suffix) {
+        if (name == null) {
+            return generateName(ownerName, columnNames, suffix, candidate -> findRelation(candidate) != null);
+        }
+        checkNewName(name, false);
+        return name;
+    }
+
+    /** Returns a name such as {@code table_column_suffix}, numbered if necessary so that {@code isUsed} is false for it. */
+    static String generateName(String tableName, List<String> columnNames, String suffix, Predicate<String> isUsed) {
+        String stem = String.join("_", Relations.concat(List.of(tableName), columnNames));
+        for (int number = 0; ; number++) {
+            String ending = "_" + suffix + (number == 0 ? "" : number);
+            String name = Texts.truncateUtf8(stem, Limits.MAX_NAME_BYTES - ending.length()) + ending;
+            if (!isUsed.test(name)) {
+                return name;
+            }
+        }
+    }
+
+    List<ViewDefinition> findDependents(int id) {
+        return views.values().stream()
+                .filter(view -> view.dependencyIds().contains(id))
+                .toList();
+    }
+}

@@ -1,0 +1,227 @@
+package dev.tidemark.sql.ddl;
+
+import com.google.common.collect.Iterables;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.binder.BindContext;
+import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.binder.BoundQuery;
+import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.binder.SystemCatalog;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.statement.DdlStep;
+import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.Definition;
+import dev.tidemark.sql.syntax.QualifiedName;
+import dev.tidemark.sql.view.MaterializedViews;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** Plans DDL. Names are resolved when a step is applied, so the result does not depend on a catalog version. */
+public final class DdlPlanner {
+    private final SystemCatalog systemCatalog;
+    private final UnaryOperator<String> passwordEncoder;
+
+    public DdlPlanner(SystemCatalog systemCatalog, UnaryOperator<String> passwordEncoder) {
+        this.systemCatalog = systemCatalog;
+        this.passwordEncoder = passwordEncoder;
+    }
+
+    public Action.Ddl planDefinition(Definition definition) {
+        Action.Ddl ddl = planSteps(definition);
+        return new Action.Ddl(
+                ddl.steps().stream().map(DdlPlanner::addViewStorage).toList(),
+                ddl.undo(),
+                ddl.settings(),
+                ddl.administrative());
+    }
+
+    private static DdlStep addViewStorage(DdlStep step) {
+        return (catalog, context) -> {
+            DdlStep.Result result = step.apply(catalog, context);
+            return result.catalog() == null
+                    ? result
+                    : new DdlStep.Result(
+                            MaterializedViews.reconcileStorage(result.catalog(), context),
+                            result.write(),
+                            result.notices());
+        };
+    }
+
+    private Action.Ddl planSteps(Definition definition) {
+        return switch (definition) {
+            case Definition.CreateTable create -> planStep((editor, context) -> createTable(editor, context, create));
+            case Definition.CreateView create ->
+                planStep((editor, context) -> ViewEditor.createView(editor, context, create));
+            case Definition.Drop drop ->
+                planStep((editor, context) -> new ObjectDropper(editor, new Binder(context)).dropObjects(drop));
+            case Definition.CreateTableAs create ->
+                new Action.Ddl(
+                        List.of(
+                                (catalog, _) -> createTableAs(catalog, create, false),
+                                (catalog, _) -> createTableAs(catalog, create, true)),
+                        createStep((editor, _) -> PendingTables.removeUnused(
+                                editor,
+                                (PendingTables.NEW_TABLE_PREFIX + create.name().name())::equals)),
+                        Map.of(),
+                        false);
+            case Definition.CreateIndex create -> planCreateIndex(create);
+            case Definition.AlterTable alter ->
+                planTableChange(
+                        alter.name(),
+                        alter.ifExists(),
+                        alter.alterations().stream().anyMatch(DdlPlanner::addsKey),
+                        (table, context) ->
+                                alter.alterations().forEach(alteration -> table.applyAlteration(alteration, context)));
+            case Definition.Administration statement ->
+                new Action.Ddl(
+                        List.of(createStep(
+                                (editor, _) -> new UserEditor(editor).applyStatement(statement, passwordEncoder))),
+                        null,
+                        statement instanceof Definition.SetSettingDefault set && set.value() != null
+                                ? Map.of(set.name(), set.value())
+                                : Map.of(),
+                        true);
+        };
+    }
+
+    private Action.Ddl planStep(BiConsumer<CatalogEditor, BindContext> change) {
+        return new Action.Ddl(List.of(createStep(change)), null, Map.of(), false);
+    }
+
+    private DdlStep createStep(BiConsumer<CatalogEditor, BindContext> change) {
+        return (catalog, _) -> {
+            CatalogEditor editor = new CatalogEditor(catalog);
+            change.accept(editor, createContext(catalog));
+            return editor.buildResult(null);
+        };
+    }
+
+    private BindContext createContext(Catalog catalog) {
+        return new BindContext(catalog, systemCatalog, List.of());
+    }
+
+    private static void createTable(CatalogEditor editor, BindContext context, Definition.CreateTable create) {
+        if (!editor.checkNewName(create.name(), create.ifNotExists())) {
+            return;
+        }
+        List<Definition.Constraint> constraints = new ArrayList<>(create.constraints());
+        int primaryKeyIndex =
+                Iterables.indexOf(constraints, constraint -> constraint instanceof Definition.Key key && key.primary());
+        Definition.Key primaryKey = primaryKeyIndex < 0 ? null : (Definition.Key) constraints.remove(primaryKeyIndex);
+        TableEditor table = TableEditor.createTable(
+                editor, new Binder(context), create.name().name(), create.columns(), primaryKey);
+        constraints.forEach(table::addConstraint);
+    }
+
+    /** The first step adds the pending table, and the last one gives it its name and rows. */
+    private DdlStep.Result createTableAs(Catalog catalog, Definition.CreateTableAs create, boolean isLastStep) {
+        CatalogEditor editor = new CatalogEditor(catalog);
+        if (!editor.checkNewName(create.name(), create.ifNotExists())) {
+            return editor.buildResult(null);
+        }
+        BindContext context = createContext(catalog);
+        BoundQuery query = new Binder(context).bindDefinitionQuery(create.query(), create.columnNames());
+        List<Definition.ColumnSpecification> columns = Binder.describeColumns(query.names(), query.outputs()).stream()
+                .map(column -> new Definition.ColumnSpecification(
+                        column.name(), column.type(), false, null, Definition.Identity.NONE))
+                .toList();
+        String name = create.name().name();
+        TableDefinition template = TableEditor.createTable(
+                        new CatalogEditor(catalog), new Binder(context), name, columns, null)
+                .getTable()
+                .withIdentity(PendingTables.NEW_TABLE_PREFIX + name, TableKind.SYSTEM);
+        if (!isLastStep) {
+            return PendingTables.addOnly(catalog, template);
+        }
+        TableDefinition pending = PendingTables.findOrAdd(editor, template);
+        PendingTables.checkPresent(catalog, pending.id());
+        editor.putTable(pending.withIdentity(name, TableKind.BASE));
+        return editor.buildResult(create.withData() ? planFill(createContext(editor.buildCatalog()), create) : null);
+    }
+
+    private static StatementPlan.Write planFill(BindContext context, Definition.CreateTableAs create) {
+        return new Binder(context)
+                .bindInsert(new DataStatement.Insert(
+                        DataStatement.Target.of(create.name()), List.of(), false, create.query(), null))
+                .createPlan(context.getPlanning());
+    }
+
+    private Action.Ddl planCreateIndex(Definition.CreateIndex create) {
+        Action.Ddl onTable =
+                planTableChange(create.table(), false, create.unique(), (table, _) -> table.createIndex(create));
+        if (create.unique()) {
+            return onTable;
+        }
+        DdlStep step = (catalog, context) ->
+                RelationNames.findView(catalog, create.table()) instanceof ViewDefinition view && view.materialized()
+                        ? createStep((editor, _) -> ViewEditor.createIndex(editor, view, create))
+                                .apply(catalog, context)
+                        : onTable.steps().getFirst().apply(catalog, context);
+        return new Action.Ddl(List.of(step), null, Map.of(), false);
+    }
+
+    private static boolean addsKey(Definition.Alteration alteration) {
+        return alteration instanceof Definition.Key
+                || (alteration instanceof Definition.AddColumn add
+                        && add.constraints().stream().anyMatch(DdlPlanner::addsKey));
+    }
+
+    private Action.Ddl planTableChange(
+            QualifiedName name, boolean ifExists, boolean addsKey, BiConsumer<TableEditor, StatementContext> change) {
+        DdlStep lastStep = (catalog, context) ->
+                changeTable(catalog, name, ifExists, table -> change.accept(table, context), true);
+        if (!addsKey) {
+            return new Action.Ddl(List.of(lastStep), null, Map.of(), false);
+        }
+        DdlStep undo = createStep((editor, context) -> {
+            if (RelationNames.findTable(context.getCatalog(), name) instanceof TableDefinition table) {
+                PendingTables.removeUnusedKeyTables(editor, table.id());
+            }
+        });
+        return new Action.Ddl(
+                List.of(
+                        (catalog, context) ->
+                                changeTable(catalog, name, ifExists, table -> change.accept(table, context), false),
+                        lastStep),
+                undo,
+                Map.of(),
+                false);
+    }
+
+    /** An earlier step tries the whole change, but keeps only the key table of a new unique constraint. */
+    private DdlStep.Result changeTable(
+            Catalog catalog, QualifiedName name, boolean ifExists, Consumer<TableEditor> change, boolean isLastStep) {
+        CatalogEditor editor = new CatalogEditor(catalog);
+        if (RelationNames.findView(catalog, name) instanceof ViewDefinition view && view.materialized()) {
+            throw SqlException.createUnsupported("ALTER TABLE or a unique index on a materialized view");
+        }
+        if (ifExists && editor.findRelation(name.name()) == null) {
+            editor.reportConflict(true, SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+            return editor.buildResult(null);
+        }
+        TableEditor table =
+                new TableEditor(editor, new Binder(createContext(catalog)), RelationNames.getTable(catalog, name));
+        change.accept(table);
+        TableDefinition.UniqueConstraint unique = table.getValidation().findUniqueConstraint(table.getTable());
+        if (!isLastStep) {
+            return unique == null
+                    ? new DdlStep.Result(new CatalogEditor(catalog).buildCatalog(), null, List.of())
+                    : PendingTables.addOnly(catalog, editor.buildCatalog().getTable(unique.keyTableId()));
+        }
+        if (unique != null) {
+            PendingTables.checkPresent(catalog, unique.keyTableId());
+        }
+        return editor.buildResult(table.getValidation().planWrite(table.getTable()));
+    }
+}

@@ -1,0 +1,107 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.syntax.Definition;
+import dev.tidemark.sql.syntax.QualifiedName;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Drops tables, indexes and views. */
+final class ObjectDropper {
+    private final CatalogEditor catalog;
+    private final Binder binder;
+
+    ObjectDropper(CatalogEditor catalog, Binder binder) {
+        this.catalog = catalog;
+        this.binder = binder;
+    }
+
+    void dropObjects(Definition.Drop drop) {
+        Map<Integer, String> namesById = new LinkedHashMap<>();
+        for (QualifiedName name : drop.names()) {
+            CatalogEditor.NamedRelation relation =
+                    name.canResolveIn(QualifiedName.PUBLIC_SCHEMA) ? catalog.findRelation(name.name()) : null;
+            boolean isIndex = drop.kind() == Definition.ObjectKind.INDEX;
+            if (relation == null) {
+                catalog.reportConflict(
+                        drop.ifExists(),
+                        isIndex ? SqlState.UNDEFINED_OBJECT : SqlState.UNDEFINED_TABLE,
+                        drop.kind() + " \"" + name + "\" does not exist");
+            } else if (relation.kind() != drop.kind()) {
+                throw SqlError.of(
+                                SqlState.WRONG_OBJECT_TYPE,
+                                "\"" + name + "\" is not " + (isIndex ? "an " : "a ") + drop.kind())
+                        .withHint("Use DROP " + relation.kind().toString().toUpperCase(Locale.ROOT) + " to remove it.")
+                        .toException();
+            } else if (isIndex) {
+                dropIndex(relation.ownerId(), name.name());
+            } else {
+                namesById.put(relation.ownerId(), name.name());
+            }
+        }
+        namesById.keySet().forEach(this::removeRelation);
+        namesById.forEach((id, name) -> dropDependents(id, drop.kind() + " " + name, drop.cascade()));
+    }
+
+    private void dropIndex(int ownerId, String name) {
+        if (catalog.getViews().get(ownerId) instanceof ViewDefinition view) {
+            catalog.getViews()
+                    .put(
+                            ownerId,
+                            view.withIndexes(view.indexes().stream()
+                                    .filter(index -> !index.name().equals(name))
+                                    .toList()));
+            return;
+        }
+        TableEditor table = new TableEditor(
+                catalog, binder, Objects.requireNonNull(catalog.getTables().get(ownerId)));
+        if (table.isPrimaryKeyName(name)) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop index " + name + " because constraint " + name + " on table "
+                            + table.getTable().name() + " requires it");
+        }
+        table.dropIndex(name);
+    }
+
+    private void dropDependents(int id, String description, boolean cascade) {
+        Deque<ViewDefinition> dependents = new ArrayDeque<>(catalog.findDependents(id));
+        if (!cascade && !dependents.isEmpty()) {
+            throw SqlError.of(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "cannot drop " + description + " because other objects depend on it")
+                    .withDetail(dependents.stream()
+                            .map(view -> describeView(view) + " depends on " + description)
+                            .collect(Collectors.joining("\n")))
+                    .withHint("Use DROP ... CASCADE to drop the dependent objects too.")
+                    .toException();
+        }
+        while (!dependents.isEmpty()) {
+            ViewDefinition view = dependents.remove();
+            if (catalog.getViews().containsKey(view.id())) {
+                catalog.addNotice(SqlState.SUCCESSFUL_COMPLETION, "drop cascades to " + describeView(view));
+                removeRelation(view.id());
+                dependents.addAll(catalog.findDependents(view.id()));
+            }
+        }
+    }
+
+    private void removeRelation(int id) {
+        catalog.getViews().remove(id);
+        catalog.getTables().remove(id);
+        PendingTables.removeUnusedKeyTables(catalog, id);
+    }
+
+    private static String describeView(ViewDefinition view) {
+        return CatalogEditor.getKind(view) + " " + view.name();
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.statement.DdlStep;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The empty tables that a first DDL step adds for the second one to fill. A statement that is interrupted between them leaves one for the next to reuse. */
+final class PendingTables {
+    static final String NEW_TABLE_PREFIX = "$new_";
+
+    private PendingTables() {}
+
+    /** Returns the pending table that equals {@code template} apart from its id, after adding it if there is none. */
+    static TableDefinition findOrAdd(CatalogEditor catalog, TableDefinition template) {
+        for (TableDefinition table : catalog.getTables().values()) {
+            if (table.equals(withId(template, table.id()))) {
+                return table;
+            }
+        }
+        TableDefinition table = withId(template, catalog.allocateId());
+        catalog.putTable(table);
+        return table;
+    }
+
+    /** Removes the tables whose names satisfy {@code isSelected} and that no constraint uses. */
+    static void removeUnused(CatalogEditor catalog, Predicate<String> isSelected) {
+        Set<Integer> usedIds = catalog.getTables().values().stream()
+                .flatMap(table -> table.uniqueConstraints().stream())
+                .map(TableDefinition.UniqueConstraint::keyTableId)
+                .collect(Collectors.toSet());
+        catalog.getTables()
+                .values()
+                .removeIf(table -> table.kind() != TableKind.BASE
+                        && isSelected.test(table.name())
+                        && !usedIds.contains(table.id()));
+    }
+
+    static void removeUnusedKeyTables(CatalogEditor catalog, int tableId) {
+        removeUnused(catalog, name -> name.startsWith(TableEditor.KEY_TABLE_PREFIX + tableId + "_"));
+    }
+
+    /** Returns a first step's result: {@code catalog} with only the table {@code pending} added. It always commits, so that the second step runs. */
+    static DdlStep.Result addOnly(Catalog catalog, TableDefinition pending) {
+        CatalogEditor editor = new CatalogEditor(catalog);
+        findOrAdd(editor, pending);
+        return new DdlStep.Result(editor.buildCatalog(), null, List.of());
+    }
+
+    /** Fails the second step unless {@code catalog} already has the table {@code tableId}. */
+    static void checkPresent(Catalog catalog, int tableId) {
+        if (!catalog.tables().containsKey(tableId)) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent change of the catalog");
+        }
+    }
+
+    private static TableDefinition withId(TableDefinition template, int id) {
+        return TableDefinition.create(
+                id,
+                template.name(),
+                template.kind(),
+                template.columns(),
+                template.primaryKey(),
+                template.primaryKeyName());
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.binder.BoundWrite;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Predicates;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the write that checks the existing rows of a table against its new constraints, and stores the keys of a new unique one. */
+final class RowValidation {
+    private final TableDefinition original;
+    private final List<Expression> violations = new ArrayList<>();
+    private final List<Expression> errors = new ArrayList<>();
+    private final List<TableDefinition.UniqueConstraint> uniqueConstraints = new ArrayList<>();
+
+    RowValidation(TableDefinition original) {
+        this.original = original;
+    }
+
+    /** The columns of {@code violation} are positions in the changed table. */
+    void addViolation(Expression violation, SqlError error) {
+        violations.add(violation);
+        errors.add(new Expression.Raise(error, null, SqlType.BOOLEAN));
+    }
+
+    void addUniqueConstraint(TableDefinition.UniqueConstraint constraint) {
+        uniqueConstraints.add(constraint);
+    }
+
+    TableDefinition.@Nullable UniqueConstraint findUniqueConstraint(TableDefinition changed) {
+        uniqueConstraints.retainAll(changed.uniqueConstraints());
+        if (uniqueConstraints.size() > 1) {
+            throw SqlException.createUnsupported("adding more than one unique constraint in one statement");
+        }
+        return uniqueConstraints.isEmpty() ? null : uniqueConstraints.getFirst();
+    }
+
+    /** Returns null if there is nothing to check. The write reads only the original columns, because workers do not know the new ones yet. */
+    StatementPlan.@Nullable Write planWrite(TableDefinition changed) {
+        TableDefinition.UniqueConstraint unique = findUniqueConstraint(changed);
+        if (unique == null && violations.isEmpty()) {
+            return null;
+        }
+        PlanningContext planning = new PlanningContext();
+        Relation.Scan scan = planning.createScan(original);
+        List<Expression> row = Relations.concat(
+                scan.columns(),
+                changed.columns().stream()
+                        .skip(scan.columns().size())
+                        .map(column -> new Constant(column.missingValue(), column.type()))
+                        .toList());
+        List<Expression> key = unique == null
+                ? List.of()
+                : unique.columns().stream().map(row::get).toList();
+        Expression hasKey = unique == null
+                ? Expressions.FALSE
+                : Expressions.combineConjuncts(Relations.mapAll(key, Predicates::createIsNotNull));
+        Expression predicate = violations.isEmpty()
+                ? hasKey
+                : new Expression.Case(
+                        Relations.mapAll(violations, violation -> Expressions.substituteColumns(violation, row)),
+                        errors,
+                        hasKey);
+        Relation rows = new Relation.Filter(scan, List.of(predicate));
+        return (unique == null
+                        ? BoundWrite.create(original.id(), rows, null, null)
+                        : BoundWrite.create(unique.keyTableId(), rows, null, BoundWrite.createRow(key)))
+                .createPlan(planning);
+    }
+}

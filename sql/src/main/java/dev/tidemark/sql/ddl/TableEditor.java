@@ -1,0 +1,373 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ObjectIds;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.syntax.Definition;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Changes the columns, constraints and indexes of one table, and collects what its existing rows must be checked for. */
+final class TableEditor {
+    static final String KEY_TABLE_PREFIX = "$keys_";
+
+    private static final ColumnDefinition ROW_ID =
+            new ColumnDefinition("$row_id", SqlType.BYTEA, true, null, null, null, true, false);
+    private static final int MAX_KEY_COLUMN_COUNT = 32;
+    private static final String PRIMARY_KEY_SUFFIX = "pkey";
+
+    private final CatalogEditor catalog;
+    private final Binder binder;
+    private final RowValidation validation;
+    private TableDefinition table;
+
+    TableEditor(CatalogEditor catalog, Binder binder, TableDefinition table) {
+        this.catalog = catalog;
+        this.binder = binder;
+        this.table = table;
+        this.validation = new RowValidation(table);
+    }
+
+    /** Adds an empty table with {@code columns}. Its primary key is {@code primaryKey}, or else a hidden row id. */
+    static TableEditor createTable(
+            CatalogEditor catalog,
+            Binder binder,
+            String name,
+            List<Definition.ColumnSpecification> columns,
+            Definition.@Nullable Key primaryKey) {
+        RelationNames.checkDistinctColumns(
+                columns.stream().map(Definition.ColumnSpecification::name).toList());
+        TableEditor editor = new TableEditor(
+                catalog,
+                binder,
+                TableDefinition.create(catalog.allocateId(), name, TableKind.BASE, List.of(), List.of(), ""));
+        columns.forEach(column -> editor.appendColumn(editor.defineColumn(column)));
+        if (primaryKey == null) {
+            editor.appendColumn(ROW_ID);
+        }
+        List<Integer> keyColumns =
+                primaryKey == null ? List.of(columns.size()) : editor.resolveKey(primaryKey.columnNames());
+        keyColumns.forEach(position -> editor.replaceColumn(position, column -> column.withNotNull(true)));
+        String keyName =
+                editor.chooseIndexName(primaryKey == null ? null : primaryKey.name(), List.of(), PRIMARY_KEY_SUFFIX);
+        editor.update(TableDefinition.create(
+                editor.table.id(), name, TableKind.BASE, editor.table.columns(), keyColumns, keyName));
+        return editor;
+    }
+
+    TableDefinition getTable() {
+        return table;
+    }
+
+    RowValidation getValidation() {
+        return validation;
+    }
+
+    void applyAlteration(Definition.Alteration alteration, StatementContext context) {
+        switch (alteration) {
+            case Definition.Constraint constraint -> addConstraint(constraint);
+            case Definition.AddColumn add -> addColumn(add, context);
+            case Definition.DropConstraint drop -> dropConstraint(drop.name(), drop.ifExists());
+            case Definition.SetDefault set -> setDefault(set);
+            case Definition.SetNotNull set ->
+                setNotNull(RelationNames.getColumn(table, set.columnName()), set.notNull());
+            case Definition.Rename rename -> rename(rename);
+        }
+    }
+
+    void addConstraint(Definition.Constraint constraint) {
+        switch (constraint) {
+            case Definition.Check check -> addCheck(check);
+            case Definition.Key key
+            when key.primary() -> {
+                // The rows stay partitioned by their row id, so a primary key that comes later is UNIQUE with NOT NULL.
+                if (ObjectIds.hasDeclaredPrimaryKey(table)
+                        || table.uniqueConstraints().stream().anyMatch(TableDefinition.UniqueConstraint::primary)) {
+                    throw new SqlException(
+                            SqlState.INVALID_TABLE_DEFINITION,
+                            "multiple primary keys for table \"" + table.name() + "\" are not allowed");
+                }
+                List<Integer> columns = resolveKey(key.columnNames());
+                columns.forEach(position -> setNotNull(position, true));
+                addUniqueIndex(chooseIndexName(key.name(), List.of(), PRIMARY_KEY_SUFFIX), columns, true);
+            }
+            case Definition.Key key ->
+                addUniqueIndex(
+                        chooseIndexName(key.name(), key.columnNames(), "key"), resolveKey(key.columnNames()), false);
+        }
+    }
+
+    void createIndex(Definition.CreateIndex create) {
+        List<Integer> columns = resolveKey(Relations.removeDuplicates(create.columnNames()));
+        if (create.name() == null || catalog.checkNewName(create.name(), create.ifNotExists())) {
+            String name = chooseIndexName(create.name(), create.columnNames(), "idx");
+            if (create.unique()) {
+                addUniqueIndex(name, columns, false);
+            } else {
+                addIndex(name, columns);
+            }
+        }
+    }
+
+    /** Drops the index {@code name}, and the unique constraint of that name. */
+    void dropIndex(String name) {
+        table.uniqueConstraints().stream()
+                .filter(constraint -> constraint.name().equals(name))
+                .forEach(constraint -> catalog.getTables().remove(constraint.keyTableId()));
+        update(table.withIndexes(table.indexes().stream()
+                        .filter(index -> !index.name().equals(name))
+                        .toList())
+                .withUniqueConstraints(table.uniqueConstraints().stream()
+                        .filter(constraint -> !constraint.name().equals(name))
+                        .toList()));
+    }
+
+    private ColumnDefinition defineColumn(Definition.ColumnSpecification specification) {
+        SqlType type = specification.type();
+        if (type.kind() == TypeKind.UNKNOWN || type.kind() == TypeKind.RECORD || type.kind() == TypeKind.VOID) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "column \"" + specification.name() + "\" has pseudo-type " + type);
+        }
+        boolean isIdentity = specification.identity() != Definition.Identity.NONE;
+        if (isIdentity && !List.of(SqlType.INT2, SqlType.INT4, SqlType.INT8).contains(type)) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
+        }
+        ColumnDefinition column = new ColumnDefinition(
+                specification.name(),
+                type,
+                specification.notNull(),
+                null,
+                null,
+                isIdentity ? catalog.allocateId() : null,
+                false,
+                specification.identity() == Definition.Identity.ALWAYS);
+        return specification.defaultValue() == null
+                ? column
+                : column.withDefault(binder.bindDefault(specification.defaultValue(), column));
+    }
+
+    /** Existing rows are not rewritten: they read the default's value at this moment. */
+    private void addColumn(Definition.AddColumn add, StatementContext context) {
+        if (RelationNames.findColumn(table, add.column().name()) >= 0) {
+            catalog.reportConflict(
+                    add.ifNotExists(),
+                    SqlState.DUPLICATE_COLUMN,
+                    "column \"" + add.column().name() + "\" of relation \"" + table.name() + "\" already exists");
+            return;
+        }
+        ColumnDefinition column = defineColumn(add.column());
+        Expression defaultValue = column.defaultValue();
+        if (column.sequenceId() != null || (defaultValue != null && Expressions.isVolatile(defaultValue))) {
+            throw SqlException.createUnsupported("ADD COLUMN with an identity or a volatile default");
+        }
+        Object missingValue = defaultValue == null
+                ? null
+                : ExpressionCompiler.compile(defaultValue).evaluate(Row.EMPTY, context);
+        appendColumn(column.withMissingValue(missingValue));
+        if (column.notNull() && missingValue == null) {
+            requireNotNull(table.columns().size() - 1);
+        }
+        add.constraints().forEach(this::addConstraint);
+    }
+
+    private void appendColumn(ColumnDefinition column) {
+        if (!column.hidden()
+                && table.columns().stream().filter(other -> !other.hidden()).count() >= Limits.MAX_COLUMN_COUNT) {
+            throw new SqlException(
+                    SqlState.TOO_MANY_COLUMNS, "tables can have at most " + Limits.MAX_COLUMN_COUNT + " columns");
+        }
+        table = table.withColumns(Relations.concat(table.columns(), List.of(column)));
+        if (!table.primaryKey().isEmpty()) {
+            update(table);
+        }
+    }
+
+    private void replaceColumn(int position, UnaryOperator<ColumnDefinition> change) {
+        List<ColumnDefinition> columns = new ArrayList<>(table.columns());
+        columns.set(position, change.apply(columns.get(position)));
+        table = table.withColumns(columns);
+        if (!table.primaryKey().isEmpty()) {
+            update(table);
+        }
+    }
+
+    private void setDefault(Definition.SetDefault set) {
+        int position = RelationNames.getColumn(table, set.columnName());
+        if (table.columns().get(position).sequenceId() != null) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "column \"" + set.columnName() + "\" of relation \"" + table.name() + "\" is an identity column");
+        }
+        ExpressionNode value = set.value();
+        replaceColumn(position, column -> column.withDefault(value == null ? null : binder.bindDefault(value, column)));
+    }
+
+    private void setNotNull(int position, boolean notNull) {
+        ColumnDefinition column = table.columns().get(position);
+        if (column.notNull() == notNull) {
+            return;
+        }
+        if (notNull) {
+            requireNotNull(position);
+        } else if (table.primaryKey().contains(position)
+                || table.uniqueConstraints().stream()
+                        .anyMatch(constraint ->
+                                constraint.primary() && constraint.columns().contains(position))) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION, "column \"" + column.name() + "\" is in a primary key");
+        } else if (!catalog.findDependents(table.id()).isEmpty()) {
+            // The stored plan of a view may rely on the constraint.
+            throw SqlException.createUnsupported("DROP NOT NULL on a table that a view reads");
+        }
+        replaceColumn(position, _ -> column.withNotNull(notNull));
+    }
+
+    private void requireNotNull(int position) {
+        ColumnDefinition column = table.columns().get(position);
+        validation.addViolation(
+                new Expression.IsNull(new Column(position, column.type())),
+                SqlError.of(
+                        SqlState.NOT_NULL_VIOLATION,
+                        "column \"" + column.name() + "\" of relation \"" + table.name() + "\" contains null values"));
+    }
+
+    private void rename(Definition.Rename rename) {
+        if (rename.columnName() == null) {
+            catalog.checkNewName(rename.newName(), false);
+            update(table.withIdentity(rename.newName(), table.kind()));
+            return;
+        }
+        int position = RelationNames.getColumn(table, rename.columnName());
+        if (RelationNames.findColumn(table, rename.newName()) >= 0) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_COLUMN,
+                    "column \"" + rename.newName() + "\" of relation \"" + table.name() + "\" already exists");
+        }
+        replaceColumn(position, column -> column.withName(rename.newName()));
+    }
+
+    private void addCheck(Definition.Check check) {
+        Expression predicate = binder.bindCheck(check.predicate(), table);
+        BitSet positions = Expressions.collectColumns(predicate);
+        List<String> columnNames = positions.cardinality() == 1
+                ? List.of(table.columns().get(positions.nextSetBit(0)).name())
+                : List.of();
+        String name = check.name() != null
+                ? checkConstraintName(check.name())
+                : CatalogEditor.generateName(table.name(), columnNames, "check", this::hasConstraint);
+        update(table.withChecks(
+                Relations.concat(table.checks(), List.of(new TableDefinition.CheckConstraint(name, predicate)))));
+        validation.addViolation(
+                new Expression.Not(predicate),
+                SqlError.of(
+                                SqlState.CHECK_VIOLATION,
+                                "check constraint \"" + name + "\" of relation \"" + table.name()
+                                        + "\" is violated by some row")
+                        .withConstraintName(name));
+    }
+
+    private void dropConstraint(String name, boolean ifExists) {
+        if (!hasConstraint(name)) {
+            catalog.reportConflict(
+                    ifExists,
+                    SqlState.UNDEFINED_OBJECT,
+                    "constraint \"" + name + "\" of relation \"" + table.name() + "\" does not exist");
+        } else if (isPrimaryKeyName(name)) {
+            throw SqlException.createUnsupported("dropping the primary key by which a table is stored");
+        } else if (table.checks().stream().anyMatch(check -> check.name().equals(name))) {
+            update(table.withChecks(table.checks().stream()
+                    .filter(check -> !check.name().equals(name))
+                    .toList()));
+        } else {
+            dropIndex(name);
+        }
+    }
+
+    private void addIndex(String name, List<Integer> columns) {
+        update(table.withIndexes(Relations.concat(
+                table.indexes(), List.of(new TableDefinition.Index(catalog.allocateId(), name, columns)))));
+    }
+
+    /** Uses the pending key table for these columns if an earlier step has added one. */
+    private void addUniqueIndex(String name, List<Integer> columns, boolean primary) {
+        String keyTableName = KEY_TABLE_PREFIX + table.id() + "_" + checkConstraintName(name);
+        List<ColumnDefinition> keyColumns = columns.stream()
+                .map(table.columns()::get)
+                .map(column -> ColumnDefinition.of(column.name(), column.type()))
+                .toList();
+        TableDefinition keyTable = PendingTables.findOrAdd(
+                catalog,
+                TableDefinition.create(
+                        0,
+                        keyTableName,
+                        TableKind.UNIQUE_KEYS,
+                        keyColumns,
+                        IntStream.range(0, columns.size()).boxed().toList(),
+                        name));
+        TableDefinition.UniqueConstraint constraint =
+                new TableDefinition.UniqueConstraint(name, columns, keyTable.id(), primary);
+        addIndex(name, columns);
+        update(table.withUniqueConstraints(Relations.concat(table.uniqueConstraints(), List.of(constraint))));
+        validation.addUniqueConstraint(constraint);
+    }
+
+    private List<Integer> resolveKey(List<String> columnNames) {
+        if (columnNames.size() > MAX_KEY_COLUMN_COUNT) {
+            throw new SqlException(
+                    SqlState.TOO_MANY_COLUMNS, "cannot use more than " + MAX_KEY_COLUMN_COUNT + " columns in an index");
+        }
+        return RelationNames.getColumns(table, columnNames);
+    }
+
+    private String chooseIndexName(@Nullable String name, List<String> columnNames, String suffix) {
+        return catalog.chooseIndexName(name, table.name(), columnNames, suffix);
+    }
+
+    private String checkConstraintName(String name) {
+        if (hasConstraint(name)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_OBJECT,
+                    "constraint \"" + name + "\" for relation \"" + table.name() + "\" already exists");
+        }
+        return name;
+    }
+
+    private boolean hasConstraint(String name) {
+        return isPrimaryKeyName(name)
+                || table.checks().stream().anyMatch(check -> check.name().equals(name))
+                || table.uniqueConstraints().stream()
+                        .anyMatch(constraint -> constraint.name().equals(name));
+    }
+
+    boolean isPrimaryKeyName(String name) {
+        return ObjectIds.hasDeclaredPrimaryKey(table) && table.primaryKeyName().equals(name);
+    }
+
+    private void update(TableDefinition changed) {
+        table = changed;
+        catalog.putTable(changed);
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.UserDefinition;
+import dev.tidemark.sql.syntax.Definition;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/** Changes users and the defaults of settings. */
+final class UserEditor {
+    private final CatalogEditor catalog;
+    private final Map<String, UserDefinition> users;
+
+    UserEditor(CatalogEditor catalog) {
+        this.catalog = catalog;
+        this.users = catalog.getUsers();
+    }
+
+    void applyStatement(Definition.Administration statement, UnaryOperator<String> passwordEncoder) {
+        boolean hadAdministrator = hasAdministrator();
+        switch (statement) {
+            case Definition.CreateUser create -> {
+                if (users.containsKey(create.name())) {
+                    throw new SqlException(SqlState.DUPLICATE_OBJECT, "role \"" + create.name() + "\" already exists");
+                }
+                applyOptions(
+                        new UserDefinition(create.name(), UserDefinition.Role.READ_ONLY, null, Map.of()),
+                        create.options(),
+                        passwordEncoder);
+            }
+            case Definition.AlterUser alter -> applyOptions(getUser(alter.name()), alter.options(), passwordEncoder);
+            case Definition.DropUser drop -> {
+                if (users.remove(drop.name()) == null) {
+                    catalog.reportConflict(
+                            drop.ifExists(), SqlState.UNDEFINED_OBJECT, describeMissingUser(drop.name()));
+                }
+            }
+            case Definition.SetSettingDefault set -> setDefault(set);
+        }
+        if (hadAdministrator && !hasAdministrator()) {
+            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot remove the last administrator");
+        }
+    }
+
+    private void applyOptions(
+            UserDefinition user, Definition.UserOptions options, UnaryOperator<String> passwordEncoder) {
+        String verifier = user.passwordVerifier();
+        if (options.setsPassword()) {
+            verifier = options.password() == null || options.password().isEmpty()
+                    ? null
+                    : passwordEncoder.apply(options.password());
+        }
+        users.put(
+                user.name(),
+                new UserDefinition(
+                        user.name(),
+                        Objects.requireNonNullElse(options.role(), user.role()),
+                        verifier,
+                        user.settings()));
+    }
+
+    private void setDefault(Definition.SetSettingDefault set) {
+        if (set.userName() == null) {
+            catalog.getSettings().compute(set.name(), (_, _) -> set.value());
+            return;
+        }
+        UserDefinition user = getUser(set.userName());
+        Map<String, String> settings = new TreeMap<>(user.settings());
+        settings.compute(set.name(), (_, _) -> set.value());
+        users.put(user.name(), new UserDefinition(user.name(), user.role(), user.passwordVerifier(), settings));
+    }
+
+    private UserDefinition getUser(String name) {
+        UserDefinition user = users.get(name);
+        if (user == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, describeMissingUser(name));
+        }
+        return user;
+    }
+
+    private boolean hasAdministrator() {
+        return users.values().stream().anyMatch(user -> user.role() == UserDefinition.Role.ADMINISTRATOR);
+    }
+
+    private static String describeMissingUser(String name) {
+        return "role \"" + name + "\" does not exist";
+    }
+}

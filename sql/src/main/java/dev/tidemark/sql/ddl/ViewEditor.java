@@ -1,0 +1,82 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.binder.BindContext;
+import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.binder.BoundQuery;
+import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.syntax.Definition;
+import java.util.List;
+
+/** Creates views and their indexes. */
+final class ViewEditor {
+    private ViewEditor() {}
+
+    static void createView(CatalogEditor editor, BindContext context, Definition.CreateView create) {
+        ViewDefinition replaced = create.orReplace() && !create.materialized()
+                ? RelationNames.findView(context.getCatalog(), create.name())
+                : null;
+        if (replaced == null && !editor.checkNewName(create.name(), create.ifNotExists())) {
+            return;
+        }
+        int id = replaced == null ? editor.allocateId() : replaced.id();
+        context.reserveCallSites(id);
+        BoundQuery query = new Binder(context).bindDefinitionQuery(create.query(), create.columnNames());
+        Plan plan = new Optimizer(context.getPlanning()).createPlan(query.relation(), query.outputs());
+        ViewDefinition view = new ViewDefinition(
+                id,
+                create.name().name(),
+                create.materialized(),
+                query.names(),
+                create.queryText(),
+                plan,
+                context.getDependencyIds());
+        if (replaced != null) {
+            checkReplacement(editor, replaced, view);
+        }
+        editor.getViews().put(id, view);
+    }
+
+    private static void checkReplacement(CatalogEditor editor, ViewDefinition replaced, ViewDefinition view) {
+        if (replaced.materialized()) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + view.name() + "\" is not a view");
+        }
+        if (view.dependencyIds().contains(view.id())
+                || !editor.findDependents(view.id()).isEmpty()) {
+            throw SqlException.createUnsupported("replacing a view that a view reads");
+        }
+        int width = replaced.columnNames().size();
+        if (view.columnNames().size() < width
+                || !view.columnNames().subList(0, width).equals(replaced.columnNames())
+                || !view.plan().types().subList(0, width).equals(replaced.plan().types())) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "cannot drop, rename or change the type of a column of view \"" + view.name() + "\"");
+        }
+    }
+
+    static void createIndex(CatalogEditor editor, ViewDefinition view, Definition.CreateIndex create) {
+        for (String columnName : create.columnNames()) {
+            if (!view.columnNames().contains(columnName)) {
+                throw new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" does not exist");
+            }
+        }
+        if (create.name() == null || editor.checkNewName(create.name(), create.ifNotExists())) {
+            String name = editor.chooseIndexName(create.name(), view.name(), create.columnNames(), "idx");
+            TableDefinition.Index index = new TableDefinition.Index(
+                    editor.allocateId(),
+                    name,
+                    create.columnNames().stream()
+                            .distinct()
+                            .map(view.columnNames()::indexOf)
+                            .toList());
+            editor.getViews().put(view.id(), view.withIndexes(Relations.concat(view.indexes(), List.of(index))));
+        }
+    }
+}

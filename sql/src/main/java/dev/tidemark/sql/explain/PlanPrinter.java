@@ -1,0 +1,326 @@
+package dev.tidemark.sql.explain;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plan.JoinKind;
+import dev.tidemark.sql.plan.SortKey;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Renders a plan as the indented tree of EXPLAIN. A computed column is named {@code #n} where it is defined. */
+public final class PlanPrinter {
+    private static final ExpressionPrinter NO_COLUMNS = new ExpressionPrinter(List.of());
+
+    private final Catalog catalog;
+    private int computedColumnCount;
+
+    /** One operator: its first line, its further lines, its inputs and the names of its output columns. */
+    private record Node(String title, List<String> details, List<Node> inputs, List<String> columnNames) {}
+
+    private PlanPrinter(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    public static List<String> formatPlan(StatementPlan plan, Catalog catalog) {
+        PlanPrinter printer = new PlanPrinter(catalog);
+        List<String> lines = new ArrayList<>();
+        addLines(
+                switch (plan) {
+                    case StatementPlan.Write write -> printer.describeWrite(write);
+                    case StatementPlan.Query query -> {
+                        Node source = printer.describe(query.source());
+                        yield query.order().isEmpty()
+                                ? source
+                                : createNode("Sort by " + formatOrder(query.order(), source), source);
+                    }
+                },
+                "",
+                "",
+                lines);
+        return lines;
+    }
+
+    private static void addLines(Node node, String titlePrefix, String indentation, List<String> lines) {
+        lines.add(titlePrefix + node.title());
+        node.details().forEach(detail -> lines.add(indentation + "  " + detail));
+        node.inputs().forEach(input -> addLines(input, indentation + "  -> ", indentation + "     ", lines));
+    }
+
+    private Node describeWrite(StatementPlan.Write write) {
+        String title = "Write to " + catalog.getTable(write.tableId()).name();
+        if (!(write.source() instanceof Plan.Project project)) {
+            return createNode(title, describe(write.source()));
+        }
+        Node input = describe(project.input());
+        List<String> details = new ArrayList<>();
+        Map<String, Integer> positionsByLabel = new TreeMap<>(
+                Map.of("New row: ", StatementPlan.Write.NEW_ROW, "Returning: ", StatementPlan.Write.RETURNING_ROW));
+        positionsByLabel.forEach((label, position) -> {
+            Expression row = project.expressions().get(position);
+            while (row instanceof Expression.Case checked
+                    && checked.results().stream().allMatch(Expression.Raise.class::isInstance)) {
+                row = checked.otherwise();
+            }
+            if (!(row instanceof Constant constant && constant.value() == null)) {
+                details.add(label + createPrinter(input).formatExpression(row));
+            }
+        });
+        return new Node(title, details, List.of(input), List.of());
+    }
+
+    private Node describe(Plan plan) {
+        return switch (plan) {
+            case Plan.Values values ->
+                new Node(
+                        "Values: "
+                                + (values.rows().size() == 1
+                                        ? "("
+                                                + NO_COLUMNS.formatList(
+                                                        values.rows().getFirst()) + ")"
+                                        : values.rows().size() + " rows"),
+                        List.of(),
+                        List.of(),
+                        createNames(values.types().size()));
+            case Plan.Input input ->
+                new Node(
+                        "Input", List.of(), List.of(), createNames(input.types().size()));
+            case Plan.SystemScan scan ->
+                new Node(
+                        "System scan on " + scan.name(),
+                        List.of(),
+                        List.of(),
+                        createNames(scan.types().size()));
+            case Plan.Scan scan -> describeScan(catalog.getTable(scan.tableId()), scan.access(), scan.filter());
+            case Plan.ViewScan scan ->
+                describeScan(catalog.getFragment(scan.fragmentId()).table(), scan.access(), scan.filter());
+            case Plan.Filter filter -> {
+                Node input = describe(filter.input());
+                yield createNode("Filter: " + createPrinter(input).formatExpression(filter.predicate()), input);
+            }
+            case Plan.Project project -> describeProject(project);
+            case Plan.FlatMap flatMap -> {
+                Node input = describe(flatMap.input());
+                List<String> names =
+                        createNames(flatMap.types().size() - input.columnNames().size());
+                yield new Node(
+                        "Expand: " + String.join(", ", names) + " := "
+                                + ExpressionPrinter.getFunctionName(flatMap.function()) + "("
+                                + createPrinter(input).formatList(flatMap.arguments()) + ")",
+                        List.of(),
+                        List.of(input),
+                        Relations.concat(input.columnNames(), names));
+            }
+            case Plan.Join join -> describeJoin(join);
+            case Plan.Aggregate aggregate -> describeAggregate(aggregate);
+            case Plan.TopK topK -> describeTopK(topK);
+            case Plan.Union union -> {
+                List<Node> inputs = union.inputs().stream().map(this::describe).toList();
+                yield new Node("Union all", List.of(), inputs, inputs.getFirst().columnNames());
+            }
+            case Plan.Ordinal ordinal -> {
+                Node input = describe(ordinal.input());
+                List<String> names = createNames(1);
+                yield new Node(
+                        (ordinal.sequenceId() == null ? "Row number: " : "Sequence value: ") + names.getFirst(),
+                        List.of(),
+                        List.of(input),
+                        Relations.concat(input.columnNames(), names));
+            }
+        };
+    }
+
+    private static Node describeScan(TableDefinition table, AccessPath access, @Nullable Expression filter) {
+        List<String> names =
+                table.columns().stream().map(ColumnDefinition::name).toList();
+        List<String> details = new ArrayList<>();
+        String title = switch (access) {
+            case AccessPath.Full _ -> "Full scan on " + table.name();
+            case AccessPath.Equal equal -> {
+                details.add("Key: "
+                        + IntStream.range(0, equal.columns().size())
+                                .mapToObj(index -> names.get(equal.columns().get(index))
+                                        + formatCandidates(equal.candidates().get(index)))
+                                .collect(Collectors.joining(" AND ")));
+                yield "Key lookup on " + table.name() + " using " + findIndexName(table, equal.columns());
+            }
+            case AccessPath.Range range -> {
+                details.add("Range: " + formatRange(range, names));
+                yield "Range scan on " + table.name() + " using " + findIndexName(table, range.columns());
+            }
+        };
+        if (filter != null) {
+            details.add("Filter: " + new ExpressionPrinter(names).formatExpression(filter));
+        }
+        return new Node(
+                title,
+                details,
+                List.of(),
+                names.stream().map(name -> table.name() + "." + name).toList());
+    }
+
+    private static String formatCandidates(Expression array) {
+        return switch (array) {
+            case Expression.Tuple tuple
+            when tuple.elements().size() == 1 ->
+                " = " + NO_COLUMNS.formatExpression(tuple.elements().getFirst());
+            case Constant constant
+            when constant.value() instanceof Row row && row.getWidth() == 1 ->
+                " = "
+                        + NO_COLUMNS.formatExpression(
+                                new Constant(row.get(0), array.type().toElementType()));
+            default -> " = ANY (" + NO_COLUMNS.formatExpression(array) + ")";
+        };
+    }
+
+    private static String formatRange(AccessPath.Range range, List<String> names) {
+        List<String> conditions = new ArrayList<>();
+        for (int index = 0; index < range.prefix().size(); index++) {
+            conditions.add(names.get(range.columns().get(index)) + " = "
+                    + NO_COLUMNS.formatExpression(range.prefix().get(index)));
+        }
+        String name = names.get(range.columns().getLast());
+        if (range.lower() != null) {
+            conditions.add(name
+                    + (range.lower().inclusive() ? " >= " : " > ")
+                    + NO_COLUMNS.formatExpression(range.lower().value()));
+        }
+        if (range.upper() != null) {
+            conditions.add(name
+                    + (range.upper().inclusive() ? " <= " : " < ")
+                    + NO_COLUMNS.formatExpression(range.upper().value()));
+        }
+        return String.join(" AND ", conditions);
+    }
+
+    private static String findIndexName(TableDefinition table, List<Integer> columns) {
+        if (Collections.indexOfSubList(table.primaryKey(), columns) == 0) {
+            return table.primaryKeyName();
+        }
+        return table.indexes().stream()
+                .filter(index -> Collections.indexOfSubList(index.columns(), columns) == 0)
+                .map(TableDefinition.Index::name)
+                .findFirst()
+                .orElse("no index");
+    }
+
+    /** A projection that only selects columns gets no line. */
+    private Node describeProject(Plan.Project project) {
+        Node input = describe(project.input());
+        List<String> definitions = new ArrayList<>();
+        List<String> names = project.expressions().stream()
+                .map(expression -> nameExpression(expression, input, definitions))
+                .toList();
+        return definitions.isEmpty()
+                ? new Node(input.title(), input.details(), input.inputs(), names)
+                : new Node("Compute: " + String.join(", ", definitions), List.of(), List.of(input), names);
+    }
+
+    private Node describeJoin(Plan.Join join) {
+        Node left = describe(join.left());
+        Node right = describe(join.right());
+        List<String> names = Relations.concat(left.columnNames(), right.columnNames());
+        String keys = join.keys().stream()
+                .map(key -> left.columnNames().get(key.leftColumn())
+                        + (key.nullsMatch() ? " IS NOT DISTINCT FROM " : " = ")
+                        + right.columnNames().get(key.rightColumn()))
+                .collect(Collectors.joining(" AND "));
+        String kind =
+                join.kind().name().charAt(0) + join.kind().name().substring(1).toLowerCase(Locale.ROOT);
+        List<String> details = join.residual() == null
+                ? List.of()
+                : List.of("Condition: " + new ExpressionPrinter(names).formatExpression(join.residual()));
+        return new Node(
+                kind + " join" + (keys.isEmpty() ? "" : " on " + keys),
+                details,
+                List.of(left, right),
+                join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI ? left.columnNames() : names);
+    }
+
+    private Node describeAggregate(Plan.Aggregate aggregate) {
+        Node input = describe(aggregate.input());
+        ExpressionPrinter printer = createPrinter(input);
+        List<String> details = new ArrayList<>();
+        List<String> keyNames = aggregate.keys().stream()
+                .map(key -> nameExpression(key, input, details))
+                .toList();
+        List<String> callNames = createNames(aggregate.aggregates().size());
+        for (int index = 0; index < callNames.size(); index++) {
+            AggregateCall call = aggregate.aggregates().get(index);
+            details.add(callNames.get(index) + " := " + call.function() + "(" + (call.distinct() ? "DISTINCT " : "")
+                    + (call.arguments().isEmpty() ? "*" : printer.formatList(call.arguments())) + ")"
+                    + (call.filter() == null ? "" : " FILTER (WHERE " + printer.formatExpression(call.filter()) + ")"));
+        }
+        return new Node(
+                keyNames.isEmpty() ? "Aggregate" : "Group by " + String.join(", ", keyNames),
+                details,
+                List.of(input),
+                Relations.concat(keyNames, callNames));
+    }
+
+    private Node describeTopK(Plan.TopK topK) {
+        Node input = describe(topK.input());
+        return createNode(
+                "Limit " + (topK.limit() == null ? "ALL" : NO_COLUMNS.formatExpression(topK.limit()))
+                        + (topK.offset() == null ? "" : " offset " + NO_COLUMNS.formatExpression(topK.offset()))
+                        + (topK.groupColumns().isEmpty()
+                                ? ""
+                                : topK.groupColumns().stream()
+                                        .map(input.columnNames()::get)
+                                        .collect(Collectors.joining(", ", " per ", "")))
+                        + (topK.order().isEmpty() ? "" : " ordered by " + formatOrder(topK.order(), input)),
+                input);
+    }
+
+    private static String formatOrder(List<SortKey> order, Node input) {
+        return order.stream()
+                .map(key -> input.columnNames().get(key.column())
+                        + (key.descending() ? " DESC" : "")
+                        + (key.nullsFirst() == key.descending()
+                                ? ""
+                                : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+                .collect(Collectors.joining(", "));
+    }
+
+    /** Returns the name of a column, or else a new name whose definition it adds to {@code definitions}. */
+    private String nameExpression(Expression expression, Node input, List<String> definitions) {
+        String text = createPrinter(input).formatExpression(expression);
+        if (Expressions.stripRelabeling(expression) instanceof Column) {
+            return text;
+        }
+        String name = createNames(1).getFirst();
+        definitions.add(name + " := " + text);
+        return name;
+    }
+
+    private List<String> createNames(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> "#" + ++computedColumnCount)
+                .toList();
+    }
+
+    private static ExpressionPrinter createPrinter(Node input) {
+        return new ExpressionPrinter(input.columnNames());
+    }
+
+    private static Node createNode(String title, Node input) {
+        return new Node(title, List.of(), List.of(input), input.columnNames());
+    }
+}

@@ -1,0 +1,210 @@
+package dev.tidemark.sql.statement;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.binder.BindContext;
+import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.binder.BoundQuery;
+import dev.tidemark.sql.binder.BoundWrite;
+import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.copy.CopyOptions;
+import dev.tidemark.sql.explain.PlanPrinter;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.plan.SortKey;
+import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QualifiedName;
+import dev.tidemark.sql.syntax.QueryNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one statement that reads or writes rows. */
+final class DataStatementPlanner {
+    private static final List<ResultColumn> EXPLAIN_COLUMNS = List.of(new ResultColumn("QUERY PLAN", SqlType.TEXT));
+    private static final List<ResultColumn> SUBSCRIBE_COLUMNS = List.of(
+            new ResultColumn("timestamp", SqlType.INT8),
+            new ResultColumn("progress", SqlType.BOOLEAN),
+            new ResultColumn("diff", SqlType.INT8));
+
+    private final BindContext context;
+    private final Binder binder;
+    private final Set<String> settingNames = new TreeSet<>();
+    private @Nullable List<ResultColumn> columns;
+
+    DataStatementPlanner(BindContext context) {
+        this.context = context;
+        this.binder = new Binder(context);
+    }
+
+    PlannedStatement planStatement(DataStatement statement) {
+        Action action = planAction(statement);
+        return new PlannedStatement(action, context.getParameterTypes(), columns, settingNames);
+    }
+
+    private Action planAction(DataStatement statement) {
+        return switch (statement) {
+            case DataStatement.Select select -> planSelect(select);
+            case DataStatement.Insert insert -> new Action.Write(planWrite(binder.bindInsert(insert)));
+            case DataStatement.Update update -> new Action.Write(planWrite(binder.bindUpdate(update)));
+            case DataStatement.Delete delete -> new Action.Write(planWrite(binder.bindDelete(delete)));
+            case DataStatement.Truncate truncate ->
+                new Action.Truncate(
+                        truncate.tables().stream().map(this::planTruncate).toList());
+            case DataStatement.CopyIn copy -> planCopyIn(copy);
+            case DataStatement.CopyOut copy -> {
+                BoundQuery query = binder.bindQuery(copy.query());
+                yield new Action.CopyOut(
+                        planQuery(query), describeColumns(query), CopyOptions.parseOptions(copy.options()));
+            }
+            case DataStatement.Explain explain -> {
+                Action action = planAction(explain.statement());
+                columns = EXPLAIN_COLUMNS;
+                yield new Action.Explain(
+                        action,
+                        PlanPrinter.formatPlan(
+                                action instanceof Action.Write write ? write.plan() : ((Action.Query) action).plan(),
+                                context.getCatalog()),
+                        explain.analyze());
+            }
+            case DataStatement.Subscribe subscribe -> {
+                BoundQuery query = binder.bindQuery(subscribe.query());
+                columns = Relations.concat(SUBSCRIBE_COLUMNS, describeColumns(query));
+                yield new Action.Subscribe(
+                        createPlan(query.relation(), query.outputs()),
+                        subscribe.snapshot(),
+                        subscribe.progress(),
+                        bindTimestamp(subscribe.asOf(), "AS OF"),
+                        bindTimestamp(subscribe.upTo(), "UP TO"));
+            }
+        };
+    }
+
+    private Action planSelect(DataStatement.Select select) {
+        List<Action.SettingChange> changes = new ArrayList<>();
+        BoundQuery query = binder.bindQuery(extractSettingChanges(select.query(), changes));
+        columns = describeColumns(query);
+        return new Action.Query(planQuery(query), bindTimestamp(select.asOf(), "AS OF"), changes);
+    }
+
+    /** In a SELECT without clauses, replaces each column that is a {@code set_config} call by its value, and adds the call to {@code changes}. */
+    private QueryNode extractSettingChanges(QueryNode query, List<Action.SettingChange> changes) {
+        if (!query.isBodyOnly()
+                || !(query.body() instanceof QueryNode.Select select)
+                || !select.equals(createSelect(select.items()))) {
+            return query;
+        }
+        List<QueryNode.SelectItem> items = new ArrayList<>();
+        for (QueryNode.SelectItem item : select.items()) {
+            if (item instanceof QueryNode.SingleColumn column
+                    && column.expression() instanceof ExpressionNode.Call call
+                    && call.name().name().equals("set_config")
+                    && call.arguments().size() == 3) {
+                List<ExpressionNode> arguments = call.arguments();
+                changes.add(new Action.SettingChange(
+                        bindScalar(arguments.get(0), SqlType.TEXT, "set_config"),
+                        bindScalar(arguments.get(1), SqlType.TEXT, "set_config"),
+                        bindScalar(arguments.get(2), SqlType.BOOLEAN, "set_config")));
+                if (Expressions.isVolatile(
+                        binder.bindDefault(arguments.get(1), ColumnDefinition.of("set_config", SqlType.TEXT)))) {
+                    throw SqlException.createUnsupported("a volatile function in set_config");
+                }
+                items.add(new QueryNode.SingleColumn(
+                        new ExpressionNode.Cast(arguments.get(1), SqlType.TEXT),
+                        Objects.requireNonNullElse(column.alias(), "set_config")));
+            } else {
+                items.add(item);
+            }
+        }
+        return QueryNode.of(createSelect(items));
+    }
+
+    private static QueryNode.Select createSelect(List<QueryNode.SelectItem> items) {
+        return new QueryNode.Select(false, List.of(), items, List.of(), null, null, null);
+    }
+
+    private StatementPlan.Query planQuery(BoundQuery query) {
+        List<Expression> outputs = new ArrayList<>(query.outputs());
+        List<SortKey> order = new ArrayList<>();
+        for (AggregateCall.Ordering ordering : query.order()) {
+            if (!outputs.contains(ordering.key())) {
+                outputs.add(ordering.key());
+            }
+            order.add(new SortKey(outputs.indexOf(ordering.key()), ordering.descending(), ordering.nullsFirst()));
+        }
+        return new StatementPlan.Query(
+                createPlan(query.relation(), outputs), order, query.outputs().size());
+    }
+
+    private StatementPlan.Write planWrite(BoundWrite write) {
+        columns = write.returning();
+        return new StatementPlan.Write(createPlan(write.relation(), write.outputs()), write.tableId());
+    }
+
+    private StatementPlan.Write planTruncate(QualifiedName name) {
+        if (RelationNames.findView(context.getCatalog(), name) != null) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
+        }
+        return planWrite(binder.bindDelete(new DataStatement.Delete(DataStatement.Target.of(name), List.of(), null)));
+    }
+
+    private Action planCopyIn(DataStatement.CopyIn copy) {
+        TableDefinition table = RelationNames.getTable(context.getCatalog(), copy.table());
+        List<Integer> positions = RelationNames.getColumns(table, copy.columnNames());
+        List<ResultColumn> inputColumns = positions.stream()
+                .map(table.columns()::get)
+                .map(column -> new ResultColumn(column.name(), column.type()))
+                .toList();
+        List<Column> input = context.getPlanning()
+                .createColumns(inputColumns.stream().map(ResultColumn::type).toList());
+        return new Action.CopyIn(
+                planWrite(binder.bindRows(copy.table(), new Projection(new Relation.Input(input), input), positions)),
+                table.name(),
+                inputColumns,
+                CopyOptions.parseOptions(copy.options()));
+    }
+
+    private Plan createPlan(Relation relation, List<Expression> outputs) {
+        Plan plan = new Optimizer(context.getPlanning()).createPlan(relation, outputs);
+        collectSettingNames(plan);
+        return plan;
+    }
+
+    private Plan collectSettingNames(Plan plan) {
+        return Plans.mapNode(plan, this::collectSettingNames, this::addSettingNames);
+    }
+
+    private @Nullable Expression bindTimestamp(@Nullable ExpressionNode node, String construct) {
+        return node == null ? null : bindScalar(node, SqlType.INT8, construct);
+    }
+
+    private Expression bindScalar(ExpressionNode node, SqlType type, String construct) {
+        return addSettingNames(binder.bindScalar(node, type, construct));
+    }
+
+    private Expression addSettingNames(Expression expression) {
+        settingNames.addAll(Expressions.collectSettings(expression));
+        return expression;
+    }
+
+    private static List<ResultColumn> describeColumns(BoundQuery query) {
+        return Binder.describeColumns(query.names(), query.outputs());
+    }
+}
