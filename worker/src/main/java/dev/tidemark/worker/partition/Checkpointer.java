@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Decides when a replica writes a checkpoint, captures its state on the apply thread and writes it in the background.
  * There is no write-ahead log: after a restart the replica replays the commit log from its last checkpoint.
@@ -117,13 +118,19 @@ final class Checkpointer {
         List<Run> garbage = tasks.directory().drainGarbage();
         Catalog catalog = tables.getCatalog();
         Map<Integer, SealedKeyspace> keyspaces = new HashMap<>();
-        tables.getKeyspaces().forEach((id, keyspace) ->
-                keyspaces.put(id, new SealedKeyspace(keyspace, keyspace.getCompleteSince(), keyspace.sealMemtable())));
+        tables.getKeyspaces()
+                .forEach((id, keyspace) -> keyspaces.put(
+                        id, new SealedKeyspace(keyspace, keyspace.getCompleteSince(), keyspace.sealMemtable())));
         List<CompletableFuture<Manifest.StageEntry>> stageEntries = stages.captureAll();
         lastCheckpoint = tasks.submit(tasks.pools().checkpoints, () -> {
             Map<Integer, Manifest.KeyspaceEntry> keyspaceEntries = flushKeyspaces(keyspaces, horizon);
             Manifest manifest = new Manifest(
-                    durableManifest.partition(), timestamp, catalog, horizon, keyspaceEntries, awaitStages(stageEntries));
+                    durableManifest.partition(),
+                    timestamp,
+                    catalog,
+                    horizon,
+                    keyspaceEntries,
+                    awaitStages(stageEntries));
             publishManifest(manifest);
             tasks.directory().scheduleDeletion(garbage);
             return manifest;
@@ -141,16 +148,18 @@ final class Checkpointer {
     private static Map<Integer, Manifest.KeyspaceEntry> flushKeyspaces(
             Map<Integer, SealedKeyspace> keyspaces, Horizon horizon) {
         Map<Integer, Manifest.KeyspaceEntry> entries = new HashMap<>();
-        keyspaces.forEach((id, sealed) -> {
+        keyspaces.forEach((id, captured) -> {
             List<Manifest.LayerEntry> layers = new ArrayList<>();
-            for (Layer layer : sealed.layers()) {
-                Layer stored = layer instanceof Memtable memtable ? sealed.keyspace().flushMemtable(memtable, horizon) : layer;
+            for (Layer layer : captured.layers()) {
+                Layer stored = layer instanceof Memtable memtable
+                        ? captured.keyspace().flushMemtable(memtable, horizon)
+                        : layer;
                 if (stored.getEntryCount() > 0) {
                     layers.add(Manifest.LayerEntry.describeLayer(stored));
                 }
             }
-            if (sealed.completeSince() != Long.MAX_VALUE) {
-                entries.put(id, new Manifest.KeyspaceEntry(sealed.completeSince(), layers));
+            if (captured.completeSince() != Long.MAX_VALUE) {
+                entries.put(id, new Manifest.KeyspaceEntry(captured.completeSince(), layers));
             }
         });
         return entries;

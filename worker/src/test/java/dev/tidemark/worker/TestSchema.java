@@ -1,0 +1,104 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.Accumulation;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** The tables of the tests: {@code items (id, category, amount, label)} and an accumulation table. */
+public final class TestSchema {
+    public static final int ITEMS_ID = SystemTables.FIRST_USER_ID;
+    public static final int TOTALS_ID = ITEMS_ID + 1;
+    public static final int FIRST_FREE_ID = ITEMS_ID + 2;
+    public static final int ID = 0;
+    public static final int CATEGORY = 1;
+    public static final int AMOUNT = 2;
+    public static final int LABEL = 3;
+
+    /** Counts the items and sums their amounts by category. */
+    public static final Accumulation AMOUNT_BY_CATEGORY =
+            new Accumulation(null, List.of(createColumn(CATEGORY)), List.of(createColumn(AMOUNT)));
+
+    public static final List<ColumnDefinition> ITEM_COLUMNS = List.of(
+            new ColumnDefinition("id", SqlType.INT8, true, null, null, null, false, false),
+            ColumnDefinition.of("category", SqlType.INT8),
+            ColumnDefinition.of("amount", SqlType.INT8),
+            ColumnDefinition.of("label", SqlType.TEXT));
+
+    public static final TableDefinition TOTALS =
+            defineTable(TOTALS_ID, TableKind.ACCUMULATION, ITEM_COLUMNS.subList(0, 3), List.of(), List.of());
+
+    private TestSchema() {}
+
+    public static Expression createColumn(int index) {
+        return new Expression.Column(index, SqlType.INT8);
+    }
+
+    public static TableDefinition defineItems(
+            List<ColumnDefinition> columns,
+            List<TableDefinition.Index> indexes,
+            List<TableDefinition.LocalAccumulation> accumulations) {
+        return defineTable(ITEMS_ID, TableKind.BASE, columns, indexes, accumulations);
+    }
+
+    /** Returns the items table with one index, on {@code column}. */
+    public static TableDefinition defineIndexedItems(int column) {
+        var index = new TableDefinition.Index(FIRST_FREE_ID, "index", List.of(column));
+        return defineItems(ITEM_COLUMNS, List.of(index), List.of());
+    }
+
+    public static ControlRecord createCatalogChange(TableDefinition... userTables) {
+        Map<Integer, TableDefinition> tables = new HashMap<>(Catalog.INITIAL.tables());
+        Arrays.stream(userTables).forEach(table -> tables.put(table.id(), table));
+        return new ControlRecord.CatalogChanged(
+                new Catalog(1, Integer.MAX_VALUE, tables, Map.of(), Map.of(), Map.of()));
+    }
+
+    /** Returns an item whose other columns follow from {@code id}. */
+    public static Row createItem(long id) {
+        return Row.of(id, id % 10, id, "item " + id);
+    }
+
+    public static List<RowChange> createInsertions(long fromId, long toId) {
+        return LongStream.range(fromId, toId)
+                .mapToObj(id -> new RowChange(KeyCodec.encode(id), null, createItem(id)))
+                .toList();
+    }
+
+    public static List<RowChange> createDeletions(long fromId, long toId) {
+        return LongStream.range(fromId, toId)
+                .mapToObj(id -> new RowChange(KeyCodec.encode(id), createItem(id), null))
+                .toList();
+    }
+
+    public static List<Update> createUpdates(long fromId, long toId, long diff) {
+        return LongStream.range(fromId, toId)
+                .mapToObj(id -> new Update(createItem(id), diff))
+                .toList();
+    }
+
+    private static TableDefinition defineTable(
+            int id,
+            TableKind kind,
+            List<ColumnDefinition> columns,
+            List<TableDefinition.Index> indexes,
+            List<TableDefinition.LocalAccumulation> accumulations) {
+        String name = "table" + id;
+        return new TableDefinition(
+                id, name, kind, columns, List.of(ID), name, indexes, List.of(), List.of(), accumulations);
+    }
+}

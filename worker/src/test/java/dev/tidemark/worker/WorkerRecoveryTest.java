@@ -1,0 +1,254 @@
+package dev.tidemark.worker;
+
+import static dev.tidemark.worker.TestSchema.ITEMS_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.transport.InMemoryNetwork;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs whole workers on an in-memory network, and damages, truncates and moves what they store. */
+class WorkerRecoveryTest {
+    private static final int PARTITION_COUNT = 2;
+    private static final int ROW_COUNT = 2_000;
+    private static final long STAGE_ID = 9;
+    private static final TableDefinition ITEMS = TestSchema.defineIndexedItems(TestSchema.CATEGORY);
+
+    private final InMemoryNetwork network = new InMemoryNetwork();
+    private final Transport client = network.startNode(getAddress(0));
+    private final TestLog log = new TestLog(PARTITION_COUNT);
+    private final Map<Integer, Worker> workers = new HashMap<>();
+    private Topology topology = Topology.UNINITIALIZED;
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void loadTwoWorkers() {
+        assignPartitions(1, 2);
+        log.appendEntry(TestSchema.createCatalogChange(ITEMS));
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(0, ROW_COUNT));
+        log.appendEntry();
+        startWorker(1);
+        startWorker(2);
+        assertItems(1, ROW_COUNT);
+        assertItems(2, ROW_COUNT);
+    }
+
+    @AfterEach
+    void stopWorkers() {
+        workers.values().forEach(Worker::close);
+        network.close();
+    }
+
+    @Test
+    void readWaitsForItsTimestamp() {
+        var key = new KeyCondition.Equal(List.of(TestSchema.ID), Set.of(KeyCodec.encode((long) ROW_COUNT)));
+        var response = sendRead(1, key, getStartCursors(), log.getNextTimestamp());
+        assertThat(response).isNotDone();
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(ROW_COUNT, ROW_COUNT + 1));
+        log.appendEntry();
+        assertThat(((WorkerProtocol.Rows) response.join()).updates())
+                .isEqualTo(TestSchema.createUpdates(ROW_COUNT, ROW_COUNT + 1, 1));
+    }
+
+    @Test
+    void readOfTimestampThatIsNeverAppliedIsRefused() {
+        assertThat(sendRead(1, KeyCondition.ALL, getStartCursors(), log.getNextTimestamp())
+                        .join())
+                .isInstanceOf(WorkerProtocol.Unavailable.class);
+    }
+
+    @Test
+    void newWorkerCopiesCheckpointWithOpenStage() {
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(ROW_COUNT, 2 * ROW_COUNT, 1));
+        log.appendEntry();
+        checkpointAndTruncate();
+        assignPartitions(1, 2, 3);
+        startWorker(3);
+        assertItems(3, ROW_COUNT);
+        log.appendEntry(new ControlRecord.StageCommitted(STAGE_ID));
+        assertItems(3, 2 * ROW_COUNT);
+    }
+
+    @Test
+    void workerBehindTruncationCopiesCheckpoint() {
+        stopWorker(2);
+        log.addChanges(ITEMS_ID, TestSchema.createDeletions(10, ROW_COUNT));
+        log.appendEntry();
+        checkpointAndTruncate();
+        startWorker(2);
+        assertItems(2, 10);
+    }
+
+    @Test
+    void corruptBlocksAreReplaced() throws IOException {
+        damageFilesAndRestart(".run", file -> flipByte(file, 10));
+    }
+
+    @Test
+    void corruptManifestIsReplaced() throws IOException {
+        damageFilesAndRestart("manifest", file -> flipByte(file, 10));
+    }
+
+    @Test
+    void missingRunsAreReplaced() throws IOException {
+        damageFilesAndRestart(".run", file -> assertThat(file.toFile().delete()).isTrue());
+    }
+
+    @Test
+    void removedPartitionsAreDeleted() {
+        assignPartitions(1);
+        waitUntil(() -> workers.get(2).getPartitionStatuses().isEmpty());
+        assertThat(directory.resolve("2/partition-0")).doesNotExist();
+        assertThat(sendRead(2, KeyCondition.ALL, getStartCursors(), 1).join())
+                .isInstanceOf(WorkerProtocol.Unavailable.class);
+    }
+
+    @Test
+    void olderTopologyInReplayedLogKeepsReplicas() {
+        assignPartitions(1, 2, 3);
+        startWorker(3);
+        assertItems(3, ROW_COUNT);
+        assertThat(workers.get(3).getPartitionStatuses()).hasSize(PARTITION_COUNT);
+    }
+
+    private void damageFilesAndRestart(String suffix, Consumer<Path> damage) throws IOException {
+        checkpointAndTruncate();
+        stopWorker(2);
+        try (Stream<Path> files = Files.walk(directory.resolve("2"))) {
+            List<Path> selected =
+                    files.filter(file -> file.toString().endsWith(suffix)).toList();
+            assertThat(selected).isNotEmpty().allSatisfy(damage);
+        }
+        startWorker(2);
+        assertItems(2, ROW_COUNT);
+    }
+
+    private static void flipByte(Path path, long offset) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(offset);
+            int value = file.read();
+            file.seek(offset);
+            file.write(~value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Restarts worker 1, which makes all that it has applied durable, and discards the whole log. */
+    private void checkpointAndTruncate() {
+        long last = log.getLastTimestamp();
+        for (Worker worker : workers.values()) {
+            waitUntil(
+                    () -> worker.getPartitionStatuses().stream().allMatch(status -> status.appliedTimestamp() == last));
+        }
+        stopWorker(1);
+        log.truncate(last);
+        startWorker(1);
+    }
+
+    private void assignPartitions(Integer... nodeIds) {
+        Map<Integer, Topology.Node> nodes = new HashMap<>();
+        Arrays.stream(nodeIds)
+                .forEach(id -> nodes.put(id, new Topology.Node(id, getAddress(id), Set.of(Topology.Role.WORKER))));
+        topology = new Topology(topology.version() + 1, nodes, Collections.nCopies(PARTITION_COUNT, List.of(nodeIds)));
+        log.appendEntry(new ControlRecord.TopologyChanged(topology));
+    }
+
+    private void startWorker(int nodeId) {
+        var options = new WorkerOptions(directory.resolve(Integer.toString(nodeId)), nodeId, 16 << 20, 1);
+        Worker worker = Worker.open(options, network.startNode(getAddress(nodeId)), log, new SimpleMeterRegistry());
+        worker.updateTopology(topology);
+        workers.put(nodeId, worker);
+    }
+
+    private void stopWorker(int nodeId) {
+        workers.remove(nodeId).close();
+        network.stopNode(getAddress(nodeId));
+    }
+
+    /** The worker may refuse for a while, but its first complete answer must be right. */
+    private void assertItems(int nodeId, int rowCount) {
+        List<Update> updates = new ArrayList<>();
+        waitUntil(() -> tryReadAll(nodeId, updates));
+        updates.sort(Comparator.comparingLong(update -> update.row().getLong(TestSchema.ID)));
+        assertThat(updates).isEqualTo(TestSchema.createUpdates(0, rowCount, 1));
+    }
+
+    private boolean tryReadAll(int nodeId, List<Update> updates) {
+        updates.clear();
+        var everyCategory = new KeyCondition.Range(List.of(TestSchema.CATEGORY), Bytes.EMPTY, KeyCodec.encode(null));
+        List<WorkerProtocol.PartitionCursor> cursors = getStartCursors();
+        while (!cursors.isEmpty()) {
+            if (!(sendRead(nodeId, everyCategory, cursors, log.getLastTimestamp())
+                            .join()
+                    instanceof WorkerProtocol.Rows page)) {
+                return false;
+            }
+            updates.addAll(page.updates());
+            cursors = page.unfinished();
+        }
+        return true;
+    }
+
+    private CompletableFuture<WorkerProtocol.ReadResponse> sendRead(
+            int nodeId, KeyCondition condition, List<WorkerProtocol.PartitionCursor> cursors, long timestamp) {
+        var request =
+                new WorkerProtocol.ReadRequest(ReadSpec.of(ITEMS_ID, condition), cursors, null, timestamp, false, 0);
+        return client.call(getAddress(nodeId), WorkerProtocol.READ, request, 30_000);
+    }
+
+    private static List<WorkerProtocol.PartitionCursor> getStartCursors() {
+        return IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(partition -> new WorkerProtocol.PartitionCursor(partition, Bytes.EMPTY))
+                .toList();
+    }
+
+    private static NodeAddress getAddress(int nodeId) {
+        return new NodeAddress("node" + nodeId, 1);
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        Instant deadline = Instant.now().plusSeconds(30);
+        while (!condition.getAsBoolean()) {
+            assertThat(Instant.now()).isBefore(deadline);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+    }
+}

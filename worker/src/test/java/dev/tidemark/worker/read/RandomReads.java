@@ -1,0 +1,118 @@
+package dev.tidemark.worker.read;
+
+import static dev.tidemark.worker.TestSchema.AMOUNT;
+import static dev.tidemark.worker.TestSchema.CATEGORY;
+import static dev.tidemark.worker.TestSchema.ID;
+import static dev.tidemark.worker.TestSchema.LABEL;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.SortKey;
+import dev.tidemark.worker.TestSchema;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Draws read specs of every kind. */
+record RandomReads(Random random, RandomHistory history) {
+    private static final List<List<Integer>> CONDITION_COLUMNS =
+            List.of(List.of(ID), List.of(CATEGORY), List.of(AMOUNT), List.of(CATEGORY, AMOUNT), List.of(CATEGORY, ID));
+
+    ReadSpec drawSpec() {
+        int choice = random.nextInt(10);
+        if (choice == 0) {
+            return ReadSpec.of(TestSchema.TOTALS_ID, drawCondition(List.of(ID), _ -> 6));
+        }
+        var accumulations = history.getTable(TestSchema.ITEMS_ID).accumulations();
+        if (choice < 3 && !accumulations.isEmpty()) {
+            KeyCondition condition = drawCondition(List.of(CATEGORY), this::getValueCount);
+            var stored =
+                    new ReadSpec.StoredAccumulation(accumulations.getFirst().id(), moveToFirstColumn(condition), null);
+            return new ReadSpec(
+                    TestSchema.ITEMS_ID,
+                    condition,
+                    null,
+                    new ReadSpec.Accumulate(TestSchema.AMOUNT_BY_CATEGORY, stored));
+        }
+        List<Integer> columns = CONDITION_COLUMNS.get(random.nextInt(CONDITION_COLUMNS.size()));
+        Expression filter = new Expression.Comparison(
+                ComparisonOperator.LESS,
+                TestSchema.createColumn(AMOUNT),
+                new Expression.Constant((long) random.nextInt(RandomHistory.MAX_AMOUNT), SqlType.INT8));
+        ReadSpec.Reduction reduction = switch (random.nextInt(5)) {
+            case 0 -> new ReadSpec.Accumulate(TestSchema.AMOUNT_BY_CATEGORY, null);
+            case 1, 2 -> new ReadSpec.TopRows(drawOrder(), random.nextInt(random.nextBoolean() ? 5 : 100));
+            default -> null;
+        };
+        return new ReadSpec(
+                TestSchema.ITEMS_ID,
+                drawCondition(columns, this::getValueCount),
+                random.nextInt(3) == 0 ? filter : null,
+                reduction);
+    }
+
+    private List<SortKey> drawOrder() {
+        List<Integer> columns = new ArrayList<>(List.of(ID, CATEGORY, AMOUNT, LABEL));
+        Collections.shuffle(columns, random);
+        boolean descending = random.nextBoolean();
+        return columns.stream()
+                .limit(1 + random.nextInt(2))
+                .map(column ->
+                        new SortKey(column, descending ^ random.nextInt(8) == 0, descending ^ random.nextInt(8) == 0))
+                .toList();
+    }
+
+    private KeyCondition drawCondition(List<Integer> columns, UnaryOperator<Integer> valueCounts) {
+        Supplier<Object[]> keys = () -> columns.stream()
+                .map(column -> (long) random.nextInt(random.nextInt(4) == 0 ? 4 : valueCounts.apply(column)))
+                .toArray();
+        int choice = random.nextInt(5);
+        if (choice == 0) {
+            return KeyCondition.ALL;
+        }
+        if (choice < 3) {
+            Stream<Object[]> drawn = Stream.generate(keys).limit(1 + random.nextInt(random.nextBoolean() ? 2 : 80));
+            return new KeyCondition.Equal(
+                    columns, drawn.map(key -> KeyCodec.encodeRow(Row.of(key))).collect(Collectors.toSet()));
+        }
+        Object[] lower = keys.get();
+        Object[] upper = keys.get();
+        if (columns.size() > 1 && random.nextBoolean()) {
+            upper[0] = lower[0];
+        }
+        Bytes lowerKey = random.nextInt(3) == 0 ? Bytes.EMPTY : drawBound(lower);
+        return new KeyCondition.Range(columns, lowerKey, drawBound(upper));
+    }
+
+    private Bytes drawBound(Object[] values) {
+        Bytes key = KeyCodec.encodeRow(Row.of(values));
+        return random.nextBoolean() ? key : KeyCodec.getPrefixEnd(key);
+    }
+
+    private int getValueCount(int column) {
+        return switch (column) {
+            case ID -> history.keyCount;
+            case CATEGORY -> RandomHistory.CATEGORY_COUNT;
+            default -> RandomHistory.MAX_AMOUNT;
+        };
+    }
+
+    private static KeyCondition moveToFirstColumn(KeyCondition condition) {
+        return switch (condition) {
+            case KeyCondition.All all -> all;
+            case KeyCondition.Equal equal -> new KeyCondition.Equal(List.of(0), equal.keys());
+            case KeyCondition.Range range -> new KeyCondition.Range(List.of(0), range.lower(), range.upper());
+        };
+    }
+}

@@ -1,0 +1,211 @@
+package dev.tidemark.worker.read;
+
+import static dev.tidemark.worker.TestSchema.AMOUNT;
+import static dev.tidemark.worker.TestSchema.ITEMS_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.plan.SortKey;
+import dev.tidemark.worker.TestLog;
+import dev.tidemark.worker.TestSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks what the model cannot see: the work that a read does, the space that is freed, and the validation of stages. */
+class ReplicaBehaviorTest {
+    private static final long STAGE_ID = 7;
+    private static final int ROW_COUNT = 20_000;
+    private static final TableDefinition ITEMS = TestSchema.defineIndexedItems(AMOUNT);
+
+    private final TestLog log = new TestLog(1);
+    private TestReplica replica;
+
+    @BeforeEach
+    void loadItems() throws IOException {
+        replica = new TestReplica();
+        log.appendEntry(TestSchema.createCatalogChange(ITEMS));
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(0, ROW_COUNT));
+        applyEntry();
+        replica.getReplica().writeCheckpoint();
+    }
+
+    @AfterEach
+    void closeReplica() throws IOException {
+        replica.close();
+    }
+
+    @Test
+    void topRowsStopEarlyInEitherDirection() {
+        for (boolean descending : List.of(false, true)) {
+            var top = new ReadSpec.TopRows(List.of(new SortKey(AMOUNT, descending, descending)), 1);
+            WorkerProtocol.Rows page = readFirstPage(new ReadSpec(ITEMS_ID, KeyCondition.ALL, null, top), null);
+            assertThat(page.updates())
+                    .containsExactly(new Update(TestSchema.createItem(descending ? ROW_COUNT - 1 : 0), 1));
+            assertThat(page.unfinished()).isEmpty();
+        }
+    }
+
+    @Test
+    void repeatedExpiryScanSkipsEarlierTombstones() {
+        log.addChanges(ITEMS_ID, TestSchema.createDeletions(0, ROW_COUNT - 1));
+        applyEntry();
+        replica.getReplica().writeCheckpoint();
+        ReadSpec spec = ReadSpec.of(
+                ITEMS_ID, new KeyCondition.Range(List.of(AMOUNT), Bytes.EMPTY, KeyCodec.encode((long) ROW_COUNT)));
+        var request = new WorkerProtocol.ReadRequest(
+                spec,
+                List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY)),
+                null,
+                log.getLastTimestamp(),
+                false,
+                0);
+        assertThat(readFirstPage(spec, null).unfinished()).isNotEmpty();
+        assertThat(new ReadExecution(replica, request).runTimeSlice(Long.MAX_VALUE / 2))
+                .isTrue();
+
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(5, 6));
+        applyEntry();
+        WorkerProtocol.Rows page = readFirstPage(spec, null);
+        assertThat(page.unfinished()).isEmpty();
+        assertThat(page.updates()).extracting(update -> update.row().getLong(0)).containsExactly(5L, ROW_COUNT - 1L);
+    }
+
+    @Test
+    void changesOfFewKeysDoNotReadStagedCommit() {
+        long before = log.getLastTimestamp();
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, ROW_COUNT, -1));
+        applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
+        for (int column : List.of(TestSchema.ID, AMOUNT)) {
+            var condition = new KeyCondition.Equal(List.of(column), Set.of(KeyCodec.encode(42L)));
+            WorkerProtocol.Rows page = readFirstPage(ReadSpec.of(ITEMS_ID, condition), before);
+            assertThat(page.updates()).containsExactly(new Update(TestSchema.createItem(42), -1));
+            assertThat(page.unfinished()).isEmpty();
+        }
+    }
+
+    @Test
+    void readBelowSinceIsRefused() {
+        long since = applyEntry();
+        applyEntry(new ControlRecord.RetentionAdvanced(since, 0));
+        assertThatThrownBy(() -> readFirstPage(ReadSpec.of(ITEMS_ID, KeyCondition.ALL), since - 1))
+                .isInstanceOfSatisfying(
+                        ReadRefusal.class,
+                        refusal -> assertThat(refusal.getResponse())
+                                .isEqualTo(new WorkerProtocol.HistoryDiscarded(since)));
+    }
+
+    @Test
+    void droppedTableAndDroppedStageFreeTheirFiles() throws IOException {
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, ROW_COUNT, -1));
+        applyEntry();
+        replica.getReplica().writeCheckpoint();
+        applyEntry(TestSchema.createCatalogChange(), new ControlRecord.StageDropped(STAGE_ID));
+        waitUntilEmpty();
+        assertThatThrownBy(() -> readFirstPage(ReadSpec.of(ITEMS_ID, KeyCondition.ALL), null))
+                .isInstanceOfSatisfying(
+                        SqlException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.UNDEFINED_TABLE));
+    }
+
+    @Test
+    void deletedRowsAndExpiredOutcomesFreeTheirFiles() throws IOException {
+        Row outcome = Row.of("request", 0L, log.getNextTimestamp(), Bytes.EMPTY);
+        log.addChanges(
+                SystemTables.OUTCOMES.id(),
+                List.of(new RowChange(SystemTables.OUTCOMES.encodePrimaryKey(outcome), null, outcome)));
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, ROW_COUNT, -1));
+        long timestamp = applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
+        applyEntry(new ControlRecord.RetentionAdvanced(timestamp, timestamp));
+        replica.getReplica().writeCheckpoint();
+        replica.getReplica().runMaintenance();
+        assertThat(readFirstPage(ReadSpec.of(SystemTables.OUTCOMES.id(), KeyCondition.ALL), null)
+                        .updates())
+                .hasSize(1);
+
+        applyEntry(new ControlRecord.RetentionAdvanced(timestamp, timestamp + 1));
+        waitUntilEmpty();
+    }
+
+    @Test
+    void validationFindsDuplicatesInStageAndInTable() {
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(ROW_COUNT, ROW_COUNT + 10, 1));
+        log.addChunk(
+                STAGE_ID,
+                ITEMS,
+                List.of(new Update(TestSchema.createItem(1), -1), new Update(Row.of(1L, 0L, 0L, ""), 1)));
+        long validated = applyEntry();
+        assertThat(findDuplicateIds(0)).isEmpty();
+
+        log.addChunk(STAGE_ID, ITEMS, List.of(new Update(Row.of((long) ROW_COUNT, 0L, 0L, ""), 1)));
+        applyEntry();
+        assertThat(findDuplicateIds(validated)).containsExactly((long) ROW_COUNT);
+
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(ROW_COUNT, ROW_COUNT + 1, -1));
+        validated = applyEntry();
+        assertThat(findDuplicateIds(0)).isEmpty();
+
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(ROW_COUNT + 5, ROW_COUNT + 6));
+        applyEntry();
+        assertThat(findDuplicateIds(validated)).containsExactly(ROW_COUNT + 5L);
+        assertThat(findDuplicateIds(0)).containsExactly(ROW_COUNT + 5L);
+    }
+
+    @Test
+    void staleRetractionIsRejected() {
+        log.addChanges(ITEMS_ID, TestSchema.createDeletions(0, 1));
+        applyEntry();
+        log.addChanges(ITEMS_ID, TestSchema.createDeletions(0, 1));
+        assertThatThrownBy(this::applyEntry).hasMessageContaining("not the stored row");
+    }
+
+    private List<Long> findDuplicateIds(long afterTimestamp) {
+        long last = log.getLastTimestamp();
+        var request = new WorkerProtocol.ValidateStage(STAGE_ID, 0, afterTimestamp, last, last, ITEMS_ID);
+        return StageValidator.validate(replica.getReplica(), request).updates().stream()
+                .map(update -> update.row().getLong(0))
+                .toList();
+    }
+
+    private long applyEntry(ControlRecord... records) {
+        long timestamp = log.appendEntry(records);
+        log.applyTo(replica.getReplica());
+        return timestamp;
+    }
+
+    /** The page is the shortest possible, so a read that finishes in it has examined at most a few dozen entries. */
+    private WorkerProtocol.Rows readFirstPage(ReadSpec spec, Long afterTimestamp) {
+        return replica.readPage(spec, Bytes.EMPTY, afterTimestamp, log.getLastTimestamp(), false);
+    }
+
+    private void waitUntilEmpty() throws IOException {
+        Instant deadline = Instant.now().plusSeconds(30);
+        while (replica.getReplica().getDirectory().getByteCount() > 0
+                && Instant.now().isBefore(deadline)) {
+            replica.getReplica().writeCheckpoint();
+            replica.getReplica().runMaintenance();
+        }
+        try (Stream<Path> files = Files.list(replica.getReplica().getDirectory().getPath())) {
+            assertThat(files.map(file -> file.getFileName().toString())).containsExactly("manifest");
+        }
+    }
+}

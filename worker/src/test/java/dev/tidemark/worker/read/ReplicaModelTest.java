@@ -1,0 +1,176 @@
+package dev.tidemark.worker.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Multiset;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.dataflow.source.RowSelector;
+import dev.tidemark.worker.TestSchema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+/**
+ * Compares every kind of read with full copies of the tables. Two replicas checkpoint, compact and restart at different
+ * points, and each page comes from a random one, so page tokens must not depend on the layout of either.
+ */
+class ReplicaModelTest {
+    private static final int ENTRY_COUNT = 150;
+    private static final int READS_PER_ENTRY = 5;
+
+    private Random random;
+    private RandomHistory history;
+    private List<TestReplica> replicas;
+
+    @Property(tries = 10, seed = "20270107", shrinking = ShrinkingMode.OFF)
+    void readsMatchModel(@ForAll long seed) throws IOException {
+        random = new Random(seed);
+        history = new RandomHistory(random);
+        try (TestReplica first = new TestReplica();
+                TestReplica second = new TestReplica()) {
+            replicas = List.of(first, second);
+            for (int entry = 0; entry < ENTRY_COUNT; entry++) {
+                history.appendRandomEntry();
+                advanceReplica(first, 3);
+                advanceReplica(second, 15);
+                for (int read = 0; read < READS_PER_ENTRY; read++) {
+                    checkRandomRead();
+                }
+            }
+        }
+    }
+
+    private void advanceReplica(TestReplica replica, int meanCheckpointInterval) throws IOException {
+        if (random.nextInt(40) == 0) {
+            replica.restart();
+        }
+        history.log.applyTo(replica.getReplica());
+        if (random.nextInt(meanCheckpointInterval) == 0) {
+            replica.getReplica().writeCheckpoint();
+        }
+        replica.getReplica().runMaintenance();
+    }
+
+    private void checkRandomRead() {
+        ReadSpec spec = new RandomReads(random, history).drawSpec();
+        long last = history.log.getLastTimestamp();
+        long timestamp = random.nextBoolean() ? last : random.nextLong(history.getSince(), last + 1);
+        long afterTimestamp = random.nextLong(history.getSince(), timestamp + 1);
+        if (spec.reduction() instanceof ReadSpec.TopRows top) {
+            checkTopRows(spec, top, timestamp);
+        } else if (random.nextBoolean()) {
+            List<Update> actual = readUpdates(spec, null, timestamp);
+            assertThat(actual).allMatch(update -> update.diff() == 1);
+            assertSameSum(spec, actual, computeUpdates(spec, timestamp, 1));
+        } else if (random.nextInt(4) > 0) {
+            assertSameSum(
+                    spec,
+                    readUpdates(spec, afterTimestamp, timestamp),
+                    computeChanges(spec, afterTimestamp, timestamp));
+        } else {
+            checkTimestampedChanges(spec, Math.max(afterTimestamp, timestamp - 12), timestamp);
+        }
+    }
+
+    private void checkTopRows(ReadSpec spec, ReadSpec.TopRows top, long timestamp) {
+        RowOrder order = new RowOrder(RowOrder.appendColumns(top.order(), List.of(TestSchema.ID)));
+        List<Row> selected = computeUpdates(spec, timestamp, 1).stream()
+                .map(Update::row)
+                .sorted(order)
+                .toList();
+        List<Row> actual = readUpdates(spec, null, timestamp).stream()
+                .map(Update::row)
+                .sorted(order)
+                .toList();
+        assertThat(actual.stream().limit(top.limit()).toList())
+                .as("%s", spec)
+                .isEqualTo(selected.stream().limit(top.limit()).toList());
+        assertThat(actual).doesNotHaveDuplicates().allMatch(Set.copyOf(selected)::contains);
+    }
+
+    private void checkTimestampedChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        Map<Long, List<Update>> actual = new HashMap<>();
+        for (WorkerProtocol.Rows page : readPages(spec, afterTimestamp, timestamp, true)) {
+            for (int index = 0; index < page.updates().size(); index++) {
+                actual.computeIfAbsent(page.timestamps().get(index), _ -> new ArrayList<>())
+                        .add(page.updates().get(index));
+            }
+        }
+        for (long next = afterTimestamp + 1; next <= timestamp; next++) {
+            assertSameSum(
+                    spec,
+                    Objects.requireNonNullElse(actual.remove(next), List.of()),
+                    computeChanges(spec, next - 1, next));
+        }
+        assertThat(actual).isEmpty();
+    }
+
+    private List<Update> readUpdates(ReadSpec spec, Long afterTimestamp, long timestamp) {
+        return readPages(spec, afterTimestamp, timestamp, false).stream()
+                .flatMap(page -> page.updates().stream())
+                .toList();
+    }
+
+    private List<WorkerProtocol.Rows> readPages(
+            ReadSpec spec, Long afterTimestamp, long timestamp, boolean withTimestamps) {
+        List<WorkerProtocol.Rows> pages = new ArrayList<>();
+        do {
+            Bytes token = pages.isEmpty()
+                    ? Bytes.EMPTY
+                    : pages.getLast().unfinished().getFirst().token();
+            int choice = random.nextInt(2);
+            try {
+                pages.add(replicas.get(choice).readPage(spec, token, afterTimestamp, timestamp, withTimestamps));
+            } catch (ReadRefusal refusal) {
+                // Only an index that one replica is still building excuses a refusal.
+                assertThat(pages).isNotEmpty();
+                assertThat(refusal.getResponse()).isInstanceOf(WorkerProtocol.Unavailable.class);
+                pages.add(replicas.get(1 - choice).readPage(spec, token, afterTimestamp, timestamp, withTimestamps));
+            }
+        } while (!pages.getLast().unfinished().isEmpty());
+        return pages;
+    }
+
+    private List<Update> computeChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        return Stream.concat(
+                        computeUpdates(spec, afterTimestamp, -1).stream(), computeUpdates(spec, timestamp, 1).stream())
+                .toList();
+    }
+
+    private List<Update> computeUpdates(ReadSpec spec, long timestamp, long diff) {
+        return history.getRows(spec.tableId(), timestamp).stream()
+                .filter(RowSelector.compile(spec)::matches)
+                .map(row -> new Update(row, diff))
+                .toList();
+    }
+
+    /** Compares the answer to {@code spec} with updates that have been selected but not reduced. */
+    private static void assertSameSum(ReadSpec spec, List<Update> actual, List<Update> selected) {
+        if (spec.reduction() instanceof ReadSpec.Accumulate accumulate) {
+            Accumulator difference = new Accumulator(accumulate.accumulation());
+            actual.forEach(update -> difference.merge(update.row(), update.diff()));
+            selected.forEach(update -> difference.add(update.row(), -update.diff()));
+            assertThat(difference.drain()).as("%s", spec).isEmpty();
+        } else {
+            Multiset<Row> difference = new Multiset<>();
+            actual.forEach(update -> difference.add(update.row(), update.diff()));
+            selected.forEach(update -> difference.add(update.row(), -update.diff()));
+            assertThat(difference.findFirst()).as("%s", spec).isNull();
+        }
+    }
+}
