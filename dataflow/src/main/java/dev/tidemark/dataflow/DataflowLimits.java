@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow;
 
-
-
 /**
  * The resource limits of dataflows.
  *
@@ -18,7 +16,8 @@ public record DataflowLimits(
         long maxStatementBytes,
         int maxJoinKeyCount,
         int maxJoinRowCount,
-        int topRowsSlack, long maxViewLagRowCount,
+        int topRowsSlack,
+        long maxViewLagRowCount,
         long sortRunBytes) {
     /** The limits of this process, in proportion to its heap. */
     public static final DataflowLimits DEFAULT =
@@ -32,7 +31,8 @@ public record DataflowLimits(
                 statementBytes,
                 joinRowCount / 4,
                 joinRowCount,
-                128, 20_000,
+                128,
+                20_000,
                 Math.min(64L << 20, heapBytes / 32));
     }
 }

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow;
 
-
-
 import dev.tidemark.dataflow.operator.Execution;
 import dev.tidemark.dataflow.operator.Node;
 import dev.tidemark.dataflow.operator.NodeCompiler;
@@ -26,16 +24,17 @@ public final class DataflowPlan {
     private final Node root;
     private final int width;
     private final boolean linear;
+    private final boolean stateless;
 
-    private DataflowPlan(Node root, int width, boolean linear) {
-        this.root = root;
-        this.width = width;
-        this.linear = linear;
+    private DataflowPlan(Plan plan, Catalog catalog) {
+        this.root = new NodeCompiler(catalog).compile(plan);
+        this.width = plan.types().size();
+        this.linear = PlanAnalysis.isLinear(plan);
+        this.stateless = linear || new PlanAnalysis(catalog).isStateless(plan);
     }
 
     public static DataflowPlan compile(Plan plan, Catalog catalog) {
-        return new DataflowPlan(
-                new NodeCompiler(catalog).compile(plan), plan.types().size(), PlanAnalysis.isLinear(plan));
+        return new DataflowPlan(plan, catalog);
     }
 
     public Dataflow start(Environment environment, Mode mode) {
@@ -45,6 +44,11 @@ public final class DataflowPlan {
     /** Returns whether each output row is a function of at most one stored row, so that advancing needs no other read. */
     public boolean isLinear() {
         return linear;
+    }
+
+    /** Returns whether the plan has only linear operators and indexed joins, so that hydration gains it no needed state. */
+    public boolean isStateless() {
+        return stateless;
     }
 
     /**

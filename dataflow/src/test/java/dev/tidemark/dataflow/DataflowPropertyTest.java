@@ -1,9 +1,7 @@
 package dev.tidemark.dataflow;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-
 import static dev.tidemark.dataflow.TestPlans.addUpdates;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;

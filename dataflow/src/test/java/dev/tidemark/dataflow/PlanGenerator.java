@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow;
 
-
-
 import static dev.tidemark.dataflow.TestPlans.createColumn;
 import static dev.tidemark.dataflow.TestPlans.createConstant;
 
@@ -47,7 +45,9 @@ final class PlanGenerator {
                         1L << 30,
                         random.nextInt(4),
                         random.nextInt(12),
-                        random.nextInt(3), 1, 1);
+                        random.nextInt(3),
+                        1,
+                        1);
     }
 
     /** Commits up to {@code maxWriteCount} writes, skipping those whose old or new row {@code isProtected}. */

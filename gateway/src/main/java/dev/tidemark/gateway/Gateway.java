@@ -12,6 +12,7 @@ import dev.tidemark.gateway.monitor.SystemRelations;
 import dev.tidemark.gateway.plan.PlanCache;
 import dev.tidemark.gateway.session.ConnectionTask;
 import dev.tidemark.gateway.session.GatewayServices;
+import dev.tidemark.gateway.view.ViewMaintenance;
 import dev.tidemark.gateway.wire.ClientConnection;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.statement.Planner;
@@ -52,8 +53,9 @@ public final class Gateway implements AutoCloseable {
     private final ExecutorService sessionThreads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("session-", 1).factory());
     private final Channel listener;
+    private final ViewMaintenance viewMaintenance;
 
-    private Gateway(InetSocketAddress listenAddress, GatewayServices services) {
+    private Gateway(InetSocketAddress listenAddress, GatewayServices services, MeterRegistry meters) {
         this.services = services;
         this.eventLoops = Sockets.createEventLoopGroup(
                 "gateway-io", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP));
@@ -66,6 +68,7 @@ public final class Gateway implements AutoCloseable {
                     binding.cause()));
         }
         this.listener = binding.channel();
+        this.viewMaintenance = ViewMaintenance.start(services.coordinator(), meters);
     }
 
     /** Listens at once. Until the cluster is available, connections are refused with 57P03. */
@@ -103,7 +106,8 @@ public final class Gateway implements AutoCloseable {
                         new GatewayMetrics(meters),
                         users,
                         options.tlsContext(),
-                        options.passwordRequired()));
+                        options.passwordRequired()),
+                meters);
     }
 
     private ServerBootstrap createBootstrap() {
@@ -137,6 +141,7 @@ public final class Gateway implements AutoCloseable {
         if (sessionThreads.isShutdown()) {
             return;
         }
+        viewMaintenance.close();
         listener.close().awaitUninterruptibly();
         sessionThreads.shutdown();
         services.registry().startDraining();

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;

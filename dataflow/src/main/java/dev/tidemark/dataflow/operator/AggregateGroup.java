@@ -1,17 +1,14 @@
 package dev.tidemark.dataflow.operator;
 
-
-import dev.tidemark.sql.expression.Expressions;
-
 import com.google.common.base.Verify;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.ExactSum;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.view.AggregateLayout;
-import dev.tidemark.sql.view.LinearPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
@@ -13,6 +11,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -125,11 +124,14 @@ public final class Cursors {
         return flatten(() -> pending.hasNext() ? pending.next().get() : null, input::close);
     }
 
-    /** Returns {@code cursor}, and runs {@code onClose} after closing it. */
+    /** Returns {@code cursor}, and runs {@code onClose} once, after closing it. */
     public static UpdateCursor withCloseAction(UpdateCursor cursor, Runnable onClose) {
+        AtomicBoolean closed = new AtomicBoolean();
         return create(cursor::next, () -> {
-            cursor.close();
-            onClose.run();
+            if (!closed.getAndSet(true)) {
+                cursor.close();
+                onClose.run();
+            }
         });
     }
 

@@ -1,17 +1,15 @@
 package dev.tidemark.dataflow.operator;
 
-
-import dev.tidemark.dataflow.source.DataSource;
-import java.util.ArrayList;
-
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,7 @@ public final class Execution implements AutoCloseable {
     private final Environment environment;
     private final StatementContext context;
     private final DataSource source;
- private final boolean live;
+    private final boolean live;
     private final @Nullable Execution parent;
     private long reservedBytes;
     private long pooledBytes;
@@ -37,7 +35,7 @@ public final class Execution implements AutoCloseable {
     }
 
     private Execution(Environment environment, DataSource source, boolean live, @Nullable Execution parent) {
- this.source = source;
+        this.source = source;
         this.environment = environment;
         this.context = environment.getContext();
         this.live = live;

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import dev.tidemark.core.Cancellation;

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.Environment;
@@ -12,9 +10,11 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.view.LinearPlan;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.List;
+
 /** Computes the additive rows that a maintainer adds to one stored copy of a view fragment. Any thread may use it. */
 public final class FragmentChanges {
     private final ViewFragment fragment;
@@ -25,7 +25,7 @@ public final class FragmentChanges {
     public FragmentChanges(ViewFragment fragment, TableDefinition.Index copy, Catalog catalog) {
         this.fragment = fragment;
         this.copy = copy;
-        this.rows = new NodeCompiler(catalog).compile(ViewFragment.optimize(fragment.rows(), catalog));
+        this.rows = new NodeCompiler(catalog).compile(Optimizer.replan(fragment.rows(), catalog));
         this.rowTypes = fragment.rows().types();
     }
 
@@ -42,12 +42,15 @@ public final class FragmentChanges {
         Execution execution = new Execution(environment, false);
         UpdateCursor retractions = execution.mapUpdates(
                 environment.getSource().read(ReadSpec.of(copy.id(), KeyCondition.ALL), timestamp),
-                (update, output) -> output.add(new Update(AdditiveRows.multiply(update.row(), -1, fragment.keyWidth()), 1)));
-        return Cursors.concatenate(List.of(retractions, accumulate(rows.start(execution).load(null, timestamp), execution)));
+                (update, output) ->
+                        output.add(new Update(AdditiveRows.multiply(update.row(), -1, fragment.keyWidth()), 1)));
+        return Cursors.concatenate(
+                List.of(retractions, accumulate(rows.start(execution).load(null, timestamp), execution)));
     }
 
     private UpdateCursor accumulate(UpdateCursor updates, Execution execution) {
-        Accumulator accumulator = new Accumulator(fragment.createAccumulation(copy, null, LinearPlan.createColumns(rowTypes)));
+        Accumulator accumulator =
+                new Accumulator(fragment.createAccumulation(copy, null, LinearPlan.createColumns(rowTypes)));
         UpdateCursor validRows = execution.mapUpdates(updates, (update, output) -> {
             if (ErrorRows.isError(update.row(), rowTypes.size())) {
                 accumulator.addUngroupedError(ErrorRows.getError(update.row()), update.diff());

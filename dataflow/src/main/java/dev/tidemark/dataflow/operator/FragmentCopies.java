@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -20,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /** Describes the reads of a view fragment's stored copies for one {@link Plan.ViewScan}. Any thread may use it. */
 final class FragmentCopies {
     private final ViewFragment fragment;
@@ -39,13 +38,18 @@ final class FragmentCopies {
                 ? AccessPathEvaluator.getColumns(scan.access())
                 : TableAccess.findIndexPrefix(fragment.table(), scan.access(), keyColumns);
         List<TableDefinition.Index> copies = fragment.table().indexes();
-        this.copy = copies.stream().filter(index -> startsWith(index, prefix)).findFirst().orElse(copies.getFirst());
+        this.copy = copies.stream()
+                .filter(index -> startsWith(index, prefix))
+                .findFirst()
+                .orElse(copies.getFirst());
         List<Integer> keyOrder = fragment.getKeyOrder(copy);
         this.positions = IntStream.range(0, fragment.getAdditiveWidth())
                 .mapToObj(column -> column < keyOrder.size() ? keyOrder.indexOf(column) : column)
                 .toList();
         List<Expression> conjuncts = fragment.selectKeyConjuncts(scan.filter());
-        this.storedFilter = conjuncts.isEmpty() ? null : Expressions.remapColumns(Expressions.combineConjuncts(conjuncts), positions::get);
+        this.storedFilter = conjuncts.isEmpty()
+                ? null
+                : Expressions.remapColumns(Expressions.combineConjuncts(conjuncts), positions::get);
     }
 
     TableDefinition.Index getCopy() {
@@ -54,12 +58,15 @@ final class FragmentCopies {
 
     /** Returns an additive row of the copy with its keys in the fragment's own order. */
     Row restoreKeyOrder(Row storedRow) {
-        return copy == fragment.table().indexes().getFirst() ? storedRow : Row.of(positions.stream().map(storedRow::get).toArray());
+        return copy == fragment.table().indexes().getFirst()
+                ? storedRow
+                : Row.of(positions.stream().map(storedRow::get).toArray());
     }
 
     /** Returns the read of the table that holds the copy of a fragment that is not local. */
     ReadSpec createTableSpec(StatementContext context) {
-        return new ReadSpec(copy.id(), toStoredCondition(access.evaluateAccessPath(context)), bindFilter(context), null);
+        return new ReadSpec(
+                copy.id(), toStoredCondition(access.evaluateAccessPath(context)), bindFilter(context), null);
     }
 
     /**
@@ -69,30 +76,42 @@ final class FragmentCopies {
     Node createLocalScan(Plan.ViewScan scan) {
         LinearPlan rows = LinearPlan.collapse(scan.rows());
         LinearPlan allRows = LinearPlan.collapse(fragment.rows());
-        LinearPlan selected = allRows.addFilter(Expressions.combineConjuncts(fragment.selectKeyConjuncts(scan.filter())));
+        LinearPlan selected =
+                allRows.addFilter(Expressions.combineConjuncts(fragment.selectKeyConjuncts(scan.filter())));
         Accumulation accumulation = fragment.createAccumulation(copy, selected.getFilter(), allRows.outputs());
         int tableId = ((Plan.Scan) allRows.source()).tableId();
-        AccessPathEvaluator baseAccess = new AccessPathEvaluator(rows.source() instanceof Plan.Scan base ? base.access() : new AccessPath.Full());
+        AccessPathEvaluator baseAccess = new AccessPathEvaluator(
+                rows.source() instanceof Plan.Scan base ? base.access() : new AccessPath.Full());
         Node additiveRows = new ScanNode(access, (condition, context) -> {
             Accumulation bound = ScanNode.bindAccumulation(accumulation, context);
-            List<Integer> baseColumns = condition.getColumns().stream().map(allRows.outputs()::get).map(Expressions::findColumn).toList();
+            List<Integer> baseColumns = condition.getColumns().stream()
+                    .map(allRows.outputs()::get)
+                    .map(Expressions::findColumn)
+                    .toList();
             return new ReadSpec(
                     tableId,
-                    baseColumns.isEmpty() || baseColumns.contains(-1) ? baseAccess.evaluate(context) : condition.withColumns(baseColumns),
+                    baseColumns.isEmpty() || baseColumns.contains(-1)
+                            ? baseAccess.evaluate(context)
+                            : condition.withColumns(baseColumns),
                     bound.filter(),
                     new ReadSpec.Accumulate(
-                            bound, new ReadSpec.StoredAccumulation(copy.id(), toStoredCondition(condition), bindFilter(context))));
+                            bound,
+                            new ReadSpec.StoredAccumulation(
+                                    copy.id(), toStoredCondition(condition), bindFilter(context))));
         });
         return new LinearNode(additiveRows) {
             @Override
             UpdateCursor transform(UpdateCursor updates, Execution execution) {
-                return execution.mapUpdates(updates, (update, output) -> output.add(new Update(restoreKeyOrder(update.row()), update.diff())));
+                return execution.mapUpdates(
+                        updates,
+                        (update, output) -> output.add(new Update(restoreKeyOrder(update.row()), update.diff())));
             }
         };
     }
 
     private KeyCondition toStoredCondition(KeyCondition condition) {
-        return condition.withColumns(condition.getColumns().stream().map(positions::get).toList());
+        return condition.withColumns(
+                condition.getColumns().stream().map(positions::get).toList());
     }
 
     private @Nullable Expression bindFilter(StatementContext context) {

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -135,7 +133,8 @@ final class JoinRightState {
 
     /** Stops tracking single keys. No request may be open. */
     void changeStrategy(long timestamp) {
-        boolean mayBeSmall = input.streaming() && index.getEntryCount() <= execution.getLimits().maxJoinRowCount();
+        boolean mayBeSmall = input.streaming()
+                && index.getEntryCount() <= execution.getLimits().maxJoinRowCount();
         if (!(mayBeSmall && tryLoadAll(timestamp))) {
             switchToLookups();
         }

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -22,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Reads the additive rows of a fragment that a maintainer stores: the stored rows, plus the change of the definition
  * between their progress timestamp and the timestamp of the read.
@@ -62,9 +61,13 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
         long rowBudget = execution.getLimits().maxViewLagRowCount();
         long triedProgress = laggingProgress;
         // A read at a future timestamp returns once the replicas have reached it, so this loop needs no sleep.
-        for (long readTimestamp = timestamp; readTimestamp - timestamp < MAX_WAIT_MICROS; readTimestamp += POLL_INTERVAL_MICROS) {
+        for (long readTimestamp = timestamp;
+                readTimestamp - timestamp < MAX_WAIT_MICROS;
+                readTimestamp += POLL_INTERVAL_MICROS) {
             UpdateCursor storedErrors = openStoredErrors(execution, readTimestamp);
-            long progress = ViewProgress.readProgress(execution.getSource(), copies.getCopy().id(), readTimestamp).orElse(ABSENT);
+            long progress = ViewProgress.readProgress(
+                            execution.getSource(), copies.getCopy().id(), readTimestamp)
+                    .orElse(ABSENT);
             if (hasErrors(storedErrors)) {
                 return null;
             }
@@ -77,7 +80,9 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
                     rowBudget *= BUDGET_GROWTH_FACTOR;
                 }
             }
-            UpdateCursor computed = readTimestamp == timestamp && definitionIsIndexed ? tryDefinition(execution, timestamp) : null;
+            UpdateCursor computed = readTimestamp == timestamp && (definitionIsIndexed || progress == ABSENT)
+                    ? tryDefinition(execution, timestamp)
+                    : null;
             if (computed != null) {
                 return computed;
             }
@@ -88,12 +93,17 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
     /** A maintainer counts all errors in the row whose keys are all NULL. */
     private UpdateCursor openStoredErrors(Execution execution, long readTimestamp) {
         Bytes key = KeyCodec.encodeRow(Row.of(new Object[keyColumns.size()]));
-        return execution.getSource().read(ReadSpec.of(copies.getCopy().id(), new KeyCondition.Equal(keyColumns, Set.of(key))), readTimestamp);
+        return execution
+                .getSource()
+                .read(
+                        ReadSpec.of(copies.getCopy().id(), new KeyCondition.Equal(keyColumns, Set.of(key))),
+                        readTimestamp);
     }
 
     private boolean hasErrors(UpdateCursor additiveRows) {
         List<SqlError> errors = new ArrayList<>();
-        additiveRows.drain(update -> AdditiveRows.getCount(update.row(), keyColumns.size()).forEachError((error, _) -> errors.add(error)));
+        additiveRows.drain(update ->
+                AdditiveRows.getCount(update.row(), keyColumns.size()).forEachError((error, _) -> errors.add(error)));
         return !errors.isEmpty();
     }
 
@@ -110,7 +120,9 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
     private @Nullable UpdateCursor openCorrectedRows(
             Execution execution, long readTimestamp, long progress, long timestamp, long rowBudget) {
         ReadSpec spec = copies.createTableSpec(execution.getContext());
-        UpdateCursor stored = AccessPathEvaluator.isEmpty(spec.condition()) ? Cursors.EMPTY : execution.getSource().read(spec, readTimestamp);
+        UpdateCursor stored = AccessPathEvaluator.isEmpty(spec.condition())
+                ? Cursors.EMPTY
+                : execution.getSource().read(spec, readTimestamp);
         Map<Bytes, Row> corrections = null;
         try {
             corrections = computeCorrections(execution, progress, timestamp, rowBudget);
@@ -126,13 +138,15 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
         return corrections == null ? null : mergeCorrections(stored, corrections, execution);
     }
 
-    private @Nullable Map<Bytes, Row> computeCorrections(Execution execution, long progress, long timestamp, long rowBudget) {
+    private @Nullable Map<Bytes, Row> computeCorrections(
+            Execution execution, long progress, long timestamp, long rowBudget) {
         Map<Bytes, Row> corrections = new HashMap<>();
         try (Execution metered = execution.createChild(true, new MeteredSource(execution.getSource(), rowBudget))) {
             Operator operator = rows.start(metered);
             operator.resume();
             long sign = Long.signum(timestamp - progress);
-            for (Update update : metered.consolidate(operator.advance(Math.min(progress, timestamp), Math.max(progress, timestamp)))) {
+            for (Update update : metered.consolidate(
+                    operator.advance(Math.min(progress, timestamp), Math.max(progress, timestamp)))) {
                 if (ErrorRows.isError(update.row(), fragment.getAdditiveWidth())) {
                     return null;
                 }
@@ -157,6 +171,10 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
         });
         return Cursors.concatenate(List.of(
                 corrected,
-                Cursors.defer(Cursors.EMPTY, () -> Cursors.fromIterator(corrections.values().stream().map(row -> new Update(row, 1)).iterator()))));
+                Cursors.defer(
+                        Cursors.EMPTY,
+                        () -> Cursors.fromIterator(corrections.values().stream()
+                                .map(row -> new Update(row, 1))
+                                .iterator()))));
     }
 }

@@ -1,12 +1,11 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
+
 /** A source that abandons an evaluation by throwing {@link BudgetExceededException} once it has returned too many rows. */
 final class MeteredSource implements DataSource {
     /** Reports that the budget is used up. */

@@ -1,24 +1,21 @@
 package dev.tidemark.dataflow.operator;
 
-
-import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.plan.Plans;
-import dev.tidemark.sql.view.ViewFragment;
-
 import com.google.common.base.Suppliers;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.view.AggregateLayout;
 import dev.tidemark.sql.view.LinearPlan;
+import dev.tidemark.sql.view.ViewFragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** Chooses the operators for a plan. */
 public final class NodeCompiler {
@@ -140,7 +137,8 @@ public final class NodeCompiler {
                 compile(plan, keyColumns, constant),
                 keyColumns.stream().map(joinColumns::indexOf).toList(),
                 indexed,
-                indexed && analysis.isResumable(plan), PlanAnalysis.isStreaming(plan));
+                indexed && analysis.isResumable(plan),
+                analysis.isStreaming(plan));
     }
 
     private Node compileAggregate(Plan.Aggregate aggregate, List<Integer> keyColumns, boolean constant) {
@@ -193,8 +191,7 @@ public final class NodeCompiler {
                 compileInput(topK, keyColumns, constant),
                 width,
                 topK.groupColumns(),
-                RowOrder.appendColumns(
-                        topK.order(), PlanAnalysis.listColumns(topK)),
+                RowOrder.appendColumns(topK.order(), PlanAnalysis.listColumns(topK)),
                 window,
                 ungrouped && topK.order().isEmpty(),
                 false);

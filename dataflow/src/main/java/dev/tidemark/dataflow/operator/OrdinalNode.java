@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -10,7 +8,6 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +48,10 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
         @Override
         public UpdateCursor advance(long afterTimestamp, long timestamp) {
             UpdateCursor changes = source.advance(afterTimestamp, timestamp);
-            return Cursors.defer(changes, () -> execution.mapUpdates(UpdateCursor.of(execution.consolidate(changes)), this::numberRows));
-}
+            return Cursors.defer(
+                    changes,
+                    () -> execution.mapUpdates(UpdateCursor.of(execution.consolidate(changes)), this::numberRows));
+        }
 
         private void numberRows(Update update, List<Update> output) {
             Row row = update.row();

@@ -1,20 +1,17 @@
 package dev.tidemark.dataflow.operator;
 
-
-import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.plan.Plans;
-import dev.tidemark.sql.view.ViewFragment;
-import java.util.stream.IntStream;
-
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.view.LinearPlan;
+import dev.tidemark.sql.view.ViewFragment;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Static properties of plans that decide how they are executed. */
 public final class PlanAnalysis {
@@ -59,9 +56,12 @@ public final class PlanAnalysis {
                 || switch (plan) {
                     case Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Union _ ->
                         Plans.getInputs(plan).stream().allMatch(this::isResumable);
+                    case Plan.ViewScan scan when !isAggregate(scan) -> isResumable(scan.rows());
                     case Plan.Aggregate _, Plan.TopK _, Plan.ViewScan _ ->
-                        isIndexed(plan, listColumns(plan)) && isResumable(Plans.getInputs(plan).getFirst());
-                    case Plan.Join join -> join.kind() != Plan.JoinKind.FULL
+                        isIndexed(plan, listColumns(plan))
+                                && isResumable(Plans.getInputs(plan).getFirst());
+                    case Plan.Join join ->
+                        join.kind() != Plan.JoinKind.FULL
                                 && isIndexed(join.left(), listKeyColumns(join, true))
                                 && isIndexed(join.right(), listKeyColumns(join, false))
                                 && isResumable(join.left())
@@ -70,9 +70,18 @@ public final class PlanAnalysis {
                 };
     }
 
+    /** Returns whether a resumed dataflow advances about as cheaply as a hydrated one. */
+    public boolean isStateless(Plan plan) {
+        return isStreaming(plan) && isResumable(plan);
+    }
+
     /** Returns whether {@code plan} has no operator that consumes its whole input before it outputs a row. */
-    static boolean isStreaming(Plan plan) {
-        return !Plans.containsNode(plan, node -> node instanceof Plan.Aggregate || node instanceof Plan.TopK || node instanceof Plan.ViewScan);
+    boolean isStreaming(Plan plan) {
+        return !Plans.containsNode(
+                plan,
+                node -> node instanceof Plan.Aggregate
+                        || node instanceof Plan.TopK
+                        || (node instanceof Plan.ViewScan scan && isAggregate(scan)));
     }
 
     /** Returns whether evaluating all of {@code plan} starts from index equalities and scans no table. */
@@ -83,7 +92,8 @@ public final class PlanAnalysis {
             case Plan.Join join ->
                 isIndexedEvaluation(join.left())
                         && (isIndexedEvaluation(join.right())
-                                || (join.kind() != Plan.JoinKind.FULL && isIndexed(join.right(), listKeyColumns(join, false))));
+                                || (join.kind() != Plan.JoinKind.FULL
+                                        && isIndexed(join.right(), listKeyColumns(join, false))));
             default -> Plans.getInputs(plan).stream().allMatch(this::isIndexedEvaluation);
         };
     }
@@ -147,9 +157,12 @@ public final class PlanAnalysis {
                         .toList();
     }
 
+    private boolean isAggregate(Plan.ViewScan scan) {
+        return catalog.getFragment(scan.fragmentId()).layout() != null;
+    }
+
     private boolean isLocalAggregate(Plan.ViewScan scan) {
-        ViewFragment fragment = catalog.getFragment(scan.fragmentId());
-        return fragment.local() && fragment.layout() != null;
+        return isAggregate(scan) && catalog.getFragment(scan.fragmentId()).local();
     }
 
     /** The keys must be columns of the base table, because each read also names its rows in that table. */

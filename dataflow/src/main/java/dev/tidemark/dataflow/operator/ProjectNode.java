@@ -1,8 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-import dev.tidemark.sql.expression.Expressions;
-
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
@@ -11,8 +8,8 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.view.LinearPlan;
 import java.util.List;
 import java.util.Objects;
 

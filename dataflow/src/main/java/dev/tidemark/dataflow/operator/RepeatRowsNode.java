@@ -1,12 +1,11 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.ExactSum;
 import dev.tidemark.dataflow.source.UpdateCursor;
+
 /** Turns the additive rows of a view fragment without aggregates back into rows: their leading keys, repeated by their count. */
 final class RepeatRowsNode extends LinearNode {
     private final int width;

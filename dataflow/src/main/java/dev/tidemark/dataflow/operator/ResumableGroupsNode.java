@@ -1,7 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
-
-
+import com.google.common.collect.Lists;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Lists;
 
 /**
  * Lets an aggregate or a top-k advance without its state. After {@link Operator#resume}, it finds the groups that the
@@ -60,23 +58,27 @@ record ResumableGroupsNode(Node stateful, Supplier<Lookup> lookup) implements No
                     return operator.advance(afterTimestamp, timestamp);
                 }
                 UpdateCursor changes = resumedInput.advance(afterTimestamp, timestamp);
-                return Cursors.defer(changes, () -> compareChangedGroups(changes, afterTimestamp, timestamp, execution));
+                return Cursors.defer(
+                        changes, () -> compareChangedGroups(changes, afterTimestamp, timestamp, execution));
             }
         };
     }
 
-    private UpdateCursor compareChangedGroups(UpdateCursor changes, long afterTimestamp, long timestamp, Execution execution) {
+    private UpdateCursor compareChangedGroups(
+            UpdateCursor changes, long afterTimestamp, long timestamp, Execution execution) {
         List<Integer> keyColumns = lookup.get().keyColumns();
         Execution memory = execution.createChild(false);
         Map<Bytes, Row> keys = new HashMap<>();
         changes.drain(update -> {
             Row key = Row.of(keyColumns.stream().map(update.row()::get).toArray());
             // A left error row of a join has no known right columns, and is in no group that can be looked up.
-            if (!Arrays.asList(key.getValues()).contains(ErrorRows.UNKNOWN) && keys.putIfAbsent(KeyCodec.encodeRow(key), key) == null) {
+            if (!Arrays.asList(key.getValues()).contains(ErrorRows.UNKNOWN)
+                    && keys.putIfAbsent(KeyCodec.encodeRow(key), key) == null) {
                 memory.reserve(Execution.estimateBytes(key));
             }
         });
-        Iterator<List<Row>> slices = Lists.partition(List.copyOf(keys.values()), Cursors.BATCH_SIZE).iterator();
+        Iterator<List<Row>> slices =
+                Lists.partition(List.copyOf(keys.values()), Cursors.BATCH_SIZE).iterator();
         return Cursors.flatten(
                 () -> {
                     if (!slices.hasNext()) {
@@ -88,12 +90,14 @@ record ResumableGroupsNode(Node stateful, Supplier<Lookup> lookup) implements No
                 memory::close);
     }
 
-    private UpdateCursor compareGroups(@Nullable List<Row> keys, long afterTimestamp, long timestamp, Execution execution) {
+    private UpdateCursor compareGroups(
+            @Nullable List<Row> keys, long afterTimestamp, long timestamp, Execution execution) {
         Node groups = lookup.get().groups();
         try (UpdateCursor before = execution.evaluateOnce(groups, keys, afterTimestamp);
                 UpdateCursor after = execution.evaluateOnce(groups, keys, timestamp)) {
             return UpdateCursor.of(execution.consolidate(Cursors.concatenate(List.of(
-                    execution.mapUpdates(before, (update, output) -> output.add(new Update(update.row(), -update.diff()))),
+                    execution.mapUpdates(
+                            before, (update, output) -> output.add(new Update(update.row(), -update.diff()))),
                     after))));
         }
     }

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;

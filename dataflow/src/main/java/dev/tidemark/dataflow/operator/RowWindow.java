@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import com.google.common.math.LongMath;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import com.google.common.base.Preconditions;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.SqlError;

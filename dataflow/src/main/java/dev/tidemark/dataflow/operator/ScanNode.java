@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -17,6 +15,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Reads a stored table. Unless the replicas accumulate the rows, the caller evaluates the scan's filter again, because
  * replicas skip it for primary keys and pass the rows for which it fails.
@@ -35,7 +34,8 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
     static ScanNode createForAccumulation(TableAccess access, Accumulation accumulation) {
         return new ScanNode(access, (condition, context) -> {
             Accumulation bound = bindAccumulation(accumulation, context);
-            return new ReadSpec(access.getTable().id(), condition, bound.filter(), new ReadSpec.Accumulate(bound, null));
+            return new ReadSpec(
+                    access.getTable().id(), condition, bound.filter(), new ReadSpec.Accumulate(bound, null));
         });
     }
 
@@ -76,7 +76,9 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         @Override
         public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
             ReadSpec spec = keys == null ? trackAllRows() : trackKeys(keys);
-            return AccessPathEvaluator.isEmpty(spec.condition()) ? Cursors.EMPTY : execution.getSource().read(spec, timestamp);
+            return AccessPathEvaluator.isEmpty(spec.condition())
+                    ? Cursors.EMPTY
+                    : execution.getSource().read(spec, timestamp);
         }
 
         @Override
@@ -89,10 +91,12 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
             ReadSpec spec = completeSpec;
             if (trackedKeys != null) {
                 if (trackedKeys.keys().size() > MAX_RESENT_KEY_COUNT) {
-                    return filterChangesLocally(specs.apply(trackedKeys, execution.getContext()), afterTimestamp, timestamp);
+                    return filterChangesLocally(
+                            specs.apply(trackedKeys, execution.getContext()), afterTimestamp, timestamp);
                 }
                 spec = specs.apply(
-                        new KeyCondition.Equal(trackedKeys.columns(), Set.copyOf(trackedKeys.keys())), execution.getContext());
+                        new KeyCondition.Equal(trackedKeys.columns(), Set.copyOf(trackedKeys.keys())),
+                        execution.getContext());
             }
             return spec == null || AccessPathEvaluator.isEmpty(spec.condition())
                     ? Cursors.EMPTY

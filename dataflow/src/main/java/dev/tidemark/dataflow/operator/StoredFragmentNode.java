@@ -1,11 +1,10 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Reads a view fragment from its stored copy where that is possible, and otherwise computes it from its definition.
  * Stored copies hold only committed data, and a dataflow that advances needs read sets on base tables.

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import com.google.common.base.Verify;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -28,7 +26,9 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
     @Override
     public Operator start(Execution execution) {
         long limit = window.evaluate(execution.getContext()).end();
-        return limit > MAX_LIMIT ? ScanNode.createForRows(access).start(execution) : new TopRowsOperator(execution, limit);
+        return limit > MAX_LIMIT
+                ? ScanNode.createForRows(access).start(execution)
+                : new TopRowsOperator(execution, limit);
     }
 
     private final class TopRowsOperator implements Operator {

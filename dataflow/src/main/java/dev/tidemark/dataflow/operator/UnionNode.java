@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-
-
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.source;
 
-
-
 import dev.tidemark.core.Row;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.source;
 
-
-
 /**
  * The stored tables at any retained timestamp. Opening a cursor starts the read without blocking, so a caller overlaps
  * reads by opening several cursors before it consumes one.

@@ -1,14 +1,13 @@
 package dev.tidemark.dataflow.source;
 
-
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Reads {@link SystemTables#VIEW_PROGRESS}. */
 public final class ViewProgress {
@@ -20,6 +19,8 @@ public final class ViewProgress {
         KeyCondition key = new KeyCondition.Equal(table.primaryKey(), Set.of(KeyCodec.encode((long) tableId)));
         List<Update> rows = new ArrayList<>(1);
         source.read(ReadSpec.of(table.id(), key), timestamp).drain(rows::add);
-        return rows.isEmpty() ? OptionalLong.empty() : OptionalLong.of(rows.getFirst().row().getLong(1));
+        return rows.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(rows.getFirst().row().getLong(1));
     }
 }

@@ -51,6 +51,11 @@ public final class ClusterSource implements DataSource {
         this.catalog = catalog;
     }
 
+    /** Returns a source whose rows have the columns of {@code fixedCatalog}, whatever DDL follows. */
+    public ClusterSource withCatalog(Catalog fixedCatalog) {
+        return new ClusterSource(transport, context, () -> fixedCatalog);
+    }
+
     /** Changes with the timestamps of their transactions, in no order. */
     public interface HistoryCursor extends UpdateCursor {
         /** Returns the timestamp of each update in the batch that {@link #next} returned last. */

@@ -4,14 +4,18 @@ import com.google.common.collect.Lists;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.plan.LocalQuery;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.transaction.ResultReceiver;
 import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.transaction.TransactionMachine;
+import dev.tidemark.gateway.view.Subscription;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.copy.CopyOptions;
@@ -126,7 +130,8 @@ final class StatementExecutor {
                 submitQuery(portal, null, context, position, (result, _) -> results.sendCopyOut(portal, result, zone));
             case Action.Explain explain -> executeExplain(portal, explain, context, maxRowCount, position);
             case Action.Ddl ddl -> executeDdl(portal, ddl, context, position);
-            case Action.Subscribe _ -> throw SqlException.createUnsupported("SUBSCRIBE");
+            case Action.Subscribe subscribe ->
+                results.sendResult(portal, openSubscription(subscribe, context), maxRowCount, zone);
             case Action.Session session -> throw new IllegalStateException("handled above: " + session);
         }
     }
@@ -193,6 +198,27 @@ final class StatementExecutor {
                 });
         if (!input.isComplete() && position != Position.LAST_IN_QUERY) {
             machine.bufferCopy();
+        }
+    }
+
+    private StatementResult openSubscription(Action.Subscribe subscribe, StatementContext context) {
+        machine.demandResults("SUBSCRIBE");
+        Subscription.Request request = new Subscription.Request(
+                subscribe.plan(),
+                context,
+                subscribe.snapshot(),
+                subscribe.progress(),
+                evaluateTimestamp(subscribe.asOf(), context),
+                evaluateTimestamp(subscribe.upTo(), context));
+        CapacityPool streams = resources.admission().streams();
+        streams.acquire(1);
+        try {
+            Subscription rows = Subscription.open(
+                    resources.coordinator(), resources.activity().getCancellation(), request);
+            return new StatementResult(0, Cursors.withCloseAction(rows, () -> streams.release(1)));
+        } catch (RuntimeException e) {
+            streams.release(1);
+            throw e;
         }
     }
 

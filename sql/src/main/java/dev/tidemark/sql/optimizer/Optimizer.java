@@ -1,10 +1,13 @@
 package dev.tidemark.sql.optimizer;
 
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.PlanImporter;
 import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.Plan;
@@ -20,6 +23,13 @@ public final class Optimizer {
 
     public Optimizer(PlanningContext context) {
         this.context = context;
+    }
+
+    /** Plans {@code plan} anew, for the indexes and columns of {@code catalog}. */
+    public static Plan replan(Plan plan, Catalog catalog) {
+        PlanningContext context = new PlanningContext();
+        Projection imported = new PlanImporter(context, catalog).importPlan(plan);
+        return new Optimizer(context).createPlan(imported.relation(), imported.columns());
     }
 
     /** Returns a plan whose columns are {@code outputs}, evaluated over the rows of {@code relation}. */

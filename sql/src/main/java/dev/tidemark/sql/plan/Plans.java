@@ -4,6 +4,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.Relations;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,12 @@ public final class Plans {
     /** Returns whether any node, the root included, satisfies {@code predicate}. */
     public static boolean containsNode(Plan plan, Predicate<Plan> predicate) {
         return predicate.test(plan) || getInputs(plan).stream().anyMatch(input -> containsNode(input, predicate));
+    }
+
+    /** Passes every node to {@code visitor}, parents first. */
+    public static void visitNodes(Plan plan, Consumer<Plan> visitor) {
+        visitor.accept(plan);
+        getInputs(plan).forEach(input -> visitNodes(input, visitor));
     }
 
     /** Returns whether the rows of {@code plan} depend on any stored table. */

@@ -7,9 +7,6 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.logical.PlanImporter;
-import dev.tidemark.sql.logical.PlanningContext;
-import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Accumulation;
@@ -74,14 +71,12 @@ public record ViewFragment(
     public Plan.ViewScan createScan(AccessPath access, @Nullable Expression filter, Catalog catalog) {
         Plan selected = new Plan.Filter(rows, Expressions.combineConjuncts(selectKeyConjuncts(filter)));
         return new Plan.ViewScan(
-                table.id(), access, filter, optimize(selected, catalog), getGroupWidth(), table.getColumnTypes());
-    }
-
-    /** Plans {@code plan} anew, for the indexes and columns of {@code catalog}. */
-    public static Plan optimize(Plan plan, Catalog catalog) {
-        PlanningContext context = new PlanningContext();
-        Projection imported = new PlanImporter(context, catalog).importPlan(plan);
-        return new Optimizer(context).createPlan(imported.relation(), imported.columns());
+                table.id(),
+                access,
+                filter,
+                Optimizer.replan(selected, catalog),
+                getGroupWidth(),
+                table.getColumnTypes());
     }
 
     ViewFragment withCopies(List<TableDefinition.Index> copies) {

@@ -1,0 +1,145 @@
+package dev.tidemark.gateway.view;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.operator.Cursors;
+import dev.tidemark.dataflow.operator.FragmentChanges;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.dataflow.source.ViewProgress;
+import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.coordinator.HistoryHold;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.StatementContext;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one stored copy of a view fragment close to the latest timestamp. One thread uses it. */
+final class CopyMaintainer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyMaintainer.class);
+
+    /** Progress advances this often without changes, so that readers scan little history and the cluster can discard it. */
+    private static final long MAX_IDLE_LAG_MICROS = 2_000_000;
+
+    private final Coordinator coordinator;
+    private final Cancellation cancellation;
+    private final ProgressWriter writer;
+    private final int fragmentId;
+    private final TableDefinition.Index copy;
+    private final Counter rebuildCount;
+    private final Counter rowCount;
+    private volatile @Nullable HistoryHold hold;
+    private @Nullable FragmentChanges changes;
+    private long compiledVersion;
+    private boolean needsRebuild;
+
+    CopyMaintainer(
+            Coordinator coordinator,
+            Cancellation cancellation,
+            int fragmentId,
+            TableDefinition.Index copy,
+            MeterRegistry meters) {
+        this.coordinator = coordinator;
+        this.cancellation = cancellation;
+        this.writer = new ProgressWriter(coordinator, cancellation);
+        this.fragmentId = fragmentId;
+        this.copy = copy;
+        this.rebuildCount = meters.counter("tidemark.view.builds");
+        this.rowCount = meters.counter("tidemark.view.rows.written");
+    }
+
+    /** Returns the timestamp that the copy reflects or is being built at, or {@link Long#MAX_VALUE}. Any thread may call it. */
+    long getProgress() {
+        HistoryHold current = hold;
+        return current == null ? Long.MAX_VALUE : current.getTimestamp();
+    }
+
+    /** Brings the copy to the latest timestamp. It reads the progress anew, so it may follow any failure. */
+    void advanceCopy() {
+        long timestamp = coordinator.readLatestTimestamp(cancellation);
+        Catalog catalog = coordinator.getCatalog();
+        if (!catalog.tables().containsKey(copy.id())) {
+            return;
+        }
+        Environment environment = QueryEnvironments.create(
+                coordinator.openSource(cancellation).withCatalog(catalog), StatementContext.EMPTY, cancellation);
+        OptionalLong progress = ViewProgress.readProgress(environment.getSource(), copy.id(), timestamp);
+        if (progress.isEmpty() || needsRebuild) {
+            holdHistory(timestamp);
+            rebuildCount.increment();
+            commitRows(compileChanges(catalog).computeRebuild(environment, timestamp), progress, timestamp);
+            needsRebuild = false;
+            return;
+        }
+        holdHistory(progress.getAsLong());
+        try {
+            commitRows(
+                    compileChanges(catalog).computeChanges(environment, progress.getAsLong(), timestamp),
+                    progress,
+                    timestamp);
+        } catch (SqlException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD && e.getState() != SqlState.OUT_OF_MEMORY) {
+                throw e;
+            }
+            LOG.warn(
+                    "Rebuilding the materialized view storage {}, which cannot catch up: {}",
+                    copy.name(),
+                    e.getMessage());
+            needsRebuild = true;
+        }
+    }
+
+    private void commitRows(UpdateCursor additiveRows, OptionalLong progress, long timestamp) {
+        try (additiveRows) {
+            List<Update> firstBatch = additiveRows.next();
+            if (firstBatch != null) {
+                UpdateCursor counted = Cursors.mapUpdates(
+                        Cursors.concatenate(List.of(UpdateCursor.of(firstBatch), additiveRows)),
+                        cancellation,
+                        (update, output) -> {
+                            rowCount.increment();
+                            output.add(update);
+                        });
+                writer.commitRows(copy.id(), counted, progress, timestamp);
+            } else if (progress.isEmpty() || timestamp - progress.getAsLong() >= MAX_IDLE_LAG_MICROS) {
+                writer.compareAndSet(copy.id(), progress, timestamp);
+            } else {
+                return;
+            }
+        }
+        holdHistory(timestamp);
+    }
+
+    private FragmentChanges compileChanges(Catalog catalog) {
+        if (changes == null || compiledVersion != catalog.version()) {
+            changes = new FragmentChanges(catalog.getFragment(fragmentId), copy, catalog);
+            compiledVersion = catalog.version();
+        }
+        return changes;
+    }
+
+    private void holdHistory(long timestamp) {
+        HistoryHold current = hold;
+        if (current == null) {
+            hold = coordinator.holdHistory(timestamp);
+        } else {
+            current.moveTo(timestamp);
+        }
+    }
+
+    @Override
+    public void close() {
+        HistoryHold current = hold;
+        if (current != null) {
+            current.close();
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package dev.tidemark.gateway.view;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.Dataflow;
+import dev.tidemark.dataflow.DataflowPlan;
+import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.operator.Cursors;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.coordinator.ClusterSource;
+import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.coordinator.HistoryHold;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of SUBSCRIBE: a timestamp, a progress flag and a diff, followed by the columns of the query. The session's
+ * thread computes them on demand, so a client that reads slowly needs no queue.
+ *
+ * <p>Each change carries the timestamp of its transaction. A progress row promises that every change up to and including
+ * its timestamp was sent.
+ */
+public final class Subscription implements UpdateCursor {
+    /** How far ahead an idle subscription reads. Replicas answer when they get there, so this is the polling interval. */
+    private static final long POLL_INTERVAL_MICROS = 50_000;
+
+    private static final long IDLE_PROGRESS_INTERVAL_MICROS = 1_000_000;
+
+    /** The output of one timestamp is consolidated in pieces of this size. */
+    private static final int MAX_CONSOLIDATED_UPDATE_COUNT = 1 << 16;
+
+    /** A join that spends longer than this on one window sends the rest of it at the window's last timestamp. */
+    private static final long MAX_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /**
+     * What a client subscribes to.
+     *
+     * @param startTimestamp null for the latest
+     * @param endTimestamp the last timestamp to send, or null to continue until cancelled
+     */
+    public record Request(
+            Plan plan,
+            StatementContext context,
+            boolean sendsSnapshot,
+            boolean sendsProgress,
+            @Nullable Long startTimestamp,
+            @Nullable Long endTimestamp) {}
+
+    private final Coordinator coordinator;
+    private final Cancellation cancellation;
+    private final Request request;
+    private final Plan plan;
+    private final DataflowPlan compiled;
+    private final HistoryWindow window;
+    private final Dataflow dataflow;
+    private final HistoryHold hold;
+    private final long endTimestamp;
+
+    /** The timestamp that the dataflow has reached, or is reaching while {@link #pending} is open. */
+    private long frontier;
+
+    private @Nullable UpdateCursor pending;
+    private boolean discardsPending;
+    private Deque<Long> windowTimestamps = new ArrayDeque<>();
+    private long windowNanos;
+    private long reportedProgress = Long.MIN_VALUE;
+    private boolean progressIsDue = true;
+
+    private Subscription(Coordinator coordinator, Cancellation cancellation, Request request, long startTimestamp) {
+        this.coordinator = coordinator;
+        this.cancellation = cancellation;
+        this.request = request;
+        Catalog catalog = coordinator.getCatalog();
+        plan = Optimizer.replan(request.plan(), catalog);
+        compiled = DataflowPlan.compile(plan, catalog);
+        frontier = startTimestamp;
+        endTimestamp = Plans.readsTables(plan)
+                ? Objects.requireNonNullElse(request.endTimestamp(), Long.MAX_VALUE)
+                : startTimestamp;
+        ClusterSource source = coordinator.openSource(cancellation).withCatalog(catalog);
+        window = new HistoryWindow(source, source::readHistory, listInputs(plan, request.context()));
+        Environment environment = QueryEnvironments.create(window, request.context(), cancellation);
+        if (!request.sendsSnapshot() && compiled.isStateless()) {
+            dataflow = compiled.resume(environment, startTimestamp);
+        } else {
+            dataflow = compiled.start(environment, DataflowPlan.Mode.LIVE);
+            pending = dataflow.hydrate(startTimestamp);
+            discardsPending = !request.sendsSnapshot();
+        }
+        hold = coordinator.holdHistory(startTimestamp);
+    }
+
+    public static Subscription open(Coordinator coordinator, Cancellation cancellation, Request request) {
+        long latest = coordinator.readLatestTimestamp(cancellation);
+        long start = Objects.requireNonNullElse(request.startTimestamp(), latest);
+        if (start > latest) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "AS OF timestamp " + start + " is later than the last commit timestamp " + latest);
+        }
+        if (request.endTimestamp() != null && request.endTimestamp() < start) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "UP TO timestamp " + request.endTimestamp() + " is before the starting timestamp " + start);
+        }
+        return new Subscription(coordinator, cancellation, request, start);
+    }
+
+    /** Returns, for each table, the read of the rows that any scan of it accepts. */
+    private static List<ReadSpec> listInputs(Plan plan, StatementContext context) {
+        Map<Integer, List<Expression>> filters = new TreeMap<>();
+        Plans.visitNodes(plan, node -> {
+            if (node instanceof Plan.Scan scan) {
+                filters.computeIfAbsent(scan.tableId(), _ -> new ArrayList<>())
+                        .add(Objects.requireNonNullElse(scan.filter(), Expressions.TRUE));
+            }
+        });
+        return filters.entrySet().stream()
+                .map(entry -> new ReadSpec(
+                        entry.getKey(),
+                        KeyCondition.ALL,
+                        Expressions.bindContext(new Expression.Or(entry.getValue()), context),
+                        null))
+                .toList();
+    }
+
+    @Override
+    public @Nullable List<Update> next() {
+        if (pending == null && windowTimestamps.isEmpty()) {
+            if (isProgressDue()) {
+                return List.of(createProgressRow());
+            }
+            if (frontier >= endTimestamp) {
+                return null;
+            }
+            loadNextWindow();
+        }
+        long startNanos = System.nanoTime();
+        List<Update> output = new ArrayList<>();
+        while (output.size() < Cursors.BATCH_SIZE && (pending != null || !windowTimestamps.isEmpty())) {
+            if (pending == null) {
+                boolean fallsBehind =
+                        !compiled.isLinear() && windowNanos + System.nanoTime() - startNanos > MAX_WINDOW_NANOS;
+                frontier = fallsBehind ? windowTimestamps.getLast() : windowTimestamps.getFirst();
+                while (!windowTimestamps.isEmpty() && windowTimestamps.getFirst() <= frontier) {
+                    windowTimestamps.removeFirst();
+                }
+                pending = dataflow.advance(frontier);
+            }
+            if (!appendPendingRows(pending, output)) {
+                break;
+            }
+        }
+        windowNanos += System.nanoTime() - startNanos;
+        progressIsDue |= !output.isEmpty();
+        return output;
+    }
+
+    private void loadNextWindow() {
+        hold.moveTo(frontier);
+        long latest = coordinator.readLatestTimestamp(cancellation);
+        requireRelationsExist(coordinator.getCatalog());
+        windowTimestamps =
+                window.loadRange(frontier, Math.min(endTimestamp, Math.max(latest, frontier + POLL_INTERVAL_MICROS)));
+        windowNanos = 0;
+    }
+
+    private void requireRelationsExist(Catalog catalog) {
+        Plans.visitNodes(plan, node -> {
+            if (node instanceof Plan.ViewScan scan) {
+                catalog.getFragment(scan.fragmentId());
+            } else if (node instanceof Plan.Scan scan) {
+                catalog.getTable(scan.tableId());
+            }
+        });
+    }
+
+    /** Adds a piece of the changes at the frontier. Returns false if an error follows, which the next call then throws. */
+    private boolean appendPendingRows(UpdateCursor changes, List<Update> output) {
+        List<Update> piece = new ArrayList<>();
+        List<Update> batch = List.of();
+        while (piece.size() < MAX_CONSOLIDATED_UPDATE_COUNT && (batch = changes.next()) != null) {
+            piece.addAll(batch);
+        }
+        SqlError error = batch == null ? findError() : null;
+        if (error != null) {
+            if (output.isEmpty()) {
+                throw error.toException();
+            }
+            return false;
+        }
+        if (!discardsPending) {
+            Cursors.consolidate(piece)
+                    .forEach(update -> output.add(
+                            new Update(Row.of(frontier, false, update.diff()).concat(update.row()), 1)));
+        }
+        if (batch == null) {
+            changes.close();
+            pending = null;
+            discardsPending = false;
+        }
+        return true;
+    }
+
+    /** A resumed dataflow also sees the retraction of errors from before its start, which are not errors of the result. */
+    private @Nullable SqlError findError() {
+        List<SqlError> present = new ArrayList<>();
+        dataflow.getErrors().forEach((error, count) -> {
+            if (count > 0) {
+                present.add(error);
+            }
+        });
+        return present.isEmpty() ? null : present.getFirst();
+    }
+
+    private boolean isProgressDue() {
+        return request.sendsProgress()
+                && reportedProgress != frontier
+                && (progressIsDue
+                        || frontier >= endTimestamp
+                        || frontier - reportedProgress >= IDLE_PROGRESS_INTERVAL_MICROS);
+    }
+
+    private Update createProgressRow() {
+        reportedProgress = frontier;
+        progressIsDue = false;
+        return new Update(
+                Row.of(frontier, true).concat(Row.of(new Object[1 + plan.types().size()])), 1);
+    }
+
+    @Override
+    public void close() {
+        if (pending != null) {
+            pending.close();
+        }
+        dataflow.close();
+        hold.close();
+    }
+}
