@@ -1,5 +1,6 @@
 package dev.tidemark.commit.cluster;
 
+import dev.tidemark.commit.format.LogFormat;
 import com.google.common.base.Verify;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.core.Bytes;
@@ -85,9 +86,11 @@ public record ClusterState(
         return Bytes.wrap(writer.toByteArray());
     }
 
-    public ClusterState withLastTimestamp(long timestamp) {
-        return new ClusterState(
-                timestamp, catalog, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
+    /** Returns the state after the entry that ends at {@code timestamp} and has the control bytes {@code control}. */
+    public ClusterState applyEntry(long timestamp, Bytes control) {
+        ClusterState next = new ClusterState(timestamp, catalog, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
+        for (ControlRecord record : LogFormat.decodeControl(control)) { next = next.apply(record); }
+        return next;
     }
 
     public ClusterState apply(ControlRecord record) {

@@ -104,11 +104,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     @Override
     public void apply(long lastTimestamp, Bytes control) {
-        ClusterState next = state.withLastTimestamp(lastTimestamp);
-        for (ControlRecord record : LogFormat.decodeControl(control)) {
-            next = next.apply(record);
-        }
-        state = next;
+        state = state.applyEntry(lastTimestamp, control);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.control;
 
+import dev.tidemark.core.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -64,7 +65,7 @@ final class SimulatedCluster extends Ticker implements ControlledLog {
 
     /** The simulated timestamps are in milliseconds. */
     void advanceTimestamp(long increment) {
-        state = state.withLastTimestamp(state.lastTimestamp() + increment);
+        state = state.applyEntry(state.lastTimestamp() + increment, Bytes.EMPTY);
     }
 
     List<Integer> listPartitionCounts() {

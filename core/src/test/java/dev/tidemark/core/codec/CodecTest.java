@@ -1,0 +1,49 @@
+package dev.tidemark.core.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.TypeKind;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+class CodecTest {
+    sealed interface Tree {}
+
+    record Leaf(Object value, TypeKind kind) implements Tree {}
+
+    record Branch(List<Tree> children, Map<String, Long> labels, Set<Bytes> keys) implements Tree {}
+
+    record FirstVersion(String name) {}
+
+    record SecondVersion(String name, int count, String comment) {}
+
+    @Test
+    void recursiveSealedTypesRoundTrip() {
+        Tree tree = new Branch(List.of(new Leaf(null, TypeKind.TEXT), new Leaf(new UUID(1, 2), TypeKind.UUID), new Branch(List.of(), Map.of(), Set.of())), Map.of("a", -1L), Set.of(Bytes.EMPTY));
+        assertThat(Codec.of(Tree.class).decode(Codec.of(Tree.class).encode(tree))).isEqualTo(tree);
+    }
+
+    @Test
+    void appendedComponentsReadAsDefaults() {
+        assertThat(Codec.of(SecondVersion.class).decode(Codec.of(FirstVersion.class).encode(new FirstVersion("a")))).isEqualTo(new SecondVersion("a", 0, null));
+    }
+
+    @Test
+    void dataOfNewerFormatIsRefused() {
+        byte[] encoded = Codec.of(SecondVersion.class).encode(new SecondVersion("a", 1, "b"));
+        assertThatThrownBy(() -> Codec.of(FirstVersion.class).decode(encoded)).hasMessageContaining("newer format");
+    }
+
+    @Test
+    void truncatedInputIsRefused() {
+        byte[] encoded = Codec.of(Tree.class).encode(new Leaf("some text", TypeKind.TEXT));
+        for (int length = 0; length < encoded.length; length++) {
+            byte[] truncated = Arrays.copyOf(encoded, length);
+            assertThatThrownBy(() -> Codec.of(Tree.class).decode(truncated)).isInstanceOf(IndexOutOfBoundsException.class);
+        }
+    }
+}

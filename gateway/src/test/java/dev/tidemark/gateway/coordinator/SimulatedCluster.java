@@ -1,0 +1,182 @@
+package dev.tidemark.gateway.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.sequencer.Batch;
+import dev.tidemark.commit.sequencer.Sequencer;
+import dev.tidemark.commit.sequencer.SequencerClock;
+import dev.tidemark.commit.sequencer.SequencerMetrics;
+import dev.tidemark.log.AppendResult;
+import dev.tidemark.log.LogEntry;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import dev.tidemark.transport.TransportException;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+/**
+ * The real sequencer over a simulated log, workers and network. While faults are on, messages are delayed, lost or
+ * delivered after their sender has given up, leaders change with entries in flight, and the wall clock freezes and jumps.
+ */
+final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock {
+    private static final int PARTITION_COUNT = 3;
+    private static final long NETWORK_DELAY_NANOS = 300_000;
+    private static final long REPLICATION_DELAY_NANOS = 1_500_000;
+    private static final long TICK_NANOS = 2_000_000;
+
+    private final SimulatedPlatform platform;
+    private final long maxTailBytes;
+    private final SimulatedStore store = new SimulatedStore(PARTITION_COUNT);
+    private final SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
+    private final Queue<Batch> batchesInFlight = new ArrayDeque<>();
+    private ClusterState state;
+    private Sequencer sequencer;
+    private double faultProbability;
+    private long wallOffsetMicros = 1_000_000_000;
+    private boolean wallClockFrozen;
+    private long logDigest;
+
+    SimulatedCluster(SimulatedPlatform platform, long maxTailBytes) {
+        this.platform = platform;
+        this.maxTailBytes = maxTailBytes;
+        Map<Integer, Topology.Node> nodes = new TreeMap<>();
+        List.of(1, 2).forEach(id -> nodes.put(id, new Topology.Node(id, new NodeAddress("worker", id), Set.of(Topology.Role.WORKER))));
+        state = ClusterState.INITIAL.apply(new ControlRecord.TopologyChanged(new Topology(1, nodes, Collections.nCopies(PARTITION_COUNT, List.of(1, 2)))));
+        sequencer = new Sequencer(state, 0, maxTailBytes, this, metrics);
+        tick();
+    }
+
+    void setFaultProbability(double probability) { faultProbability = probability; }
+
+    SimulatedStore getStore() { return store; }
+
+    ClusterState getState() { return state; }
+
+    SequencerMetrics getMetrics() { return metrics; }
+
+    /** Returns a hash of all committed entries. */
+    long getLogDigest() { return logDigest; }
+
+    @Override
+    public long getWallMicros() { return wallOffsetMicros + (wallClockFrozen ? 0 : getMonotonicMicros()); }
+
+    @Override
+    public long getMonotonicMicros() { return platform.getNanos() / 1000; }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        return deliver(endpoint, request, message -> switch (message) {
+            case SequencerRequest submission -> submit(submission);
+            case SequencerProtocol.StateRequest _ -> CompletableFuture.completedFuture(new SequencerProtocol.StateResponse(state.lastTimestamp(), state.catalog(), state.topology(), 0));
+            default -> throw new AssertionError(message);
+        });
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        return deliver(endpoint, request, message -> CompletableFuture.completedFuture(drawFault() ? new WorkerProtocol.Unavailable("recovering") : serveWorkerRequest(message)));
+    }
+
+    @Override
+    public NodeAddress getLocalAddress() { return new NodeAddress("gateway", 0); }
+
+    @Override
+    public <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler) { throw new AssertionError("a coordinator serves no calls"); }
+
+    private WorkerProtocol.Rows serveWorkerRequest(Object message) {
+        if (message instanceof WorkerProtocol.ReadRequest read) {
+            assertThat(read.timestamp()).as("read timestamp").isLessThanOrEqualTo(store.getLastTimestamp());
+            return store.read(read, platform.drawChance(0.1) ? 2 : 100);
+        }
+        return store.validate((WorkerProtocol.ValidateStage) message);
+    }
+
+    /** Passes both messages through their codecs, and suspends the caller until the call has ended. */
+    @SuppressWarnings("unchecked")
+    private <Q, R> CompletableFuture<R> deliver(Endpoint<Q, R> endpoint, Q request, Function<Object, CompletableFuture<?>> handler) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        Q message = endpoint.requestCodec().decode(endpoint.requestCodec().encode(request));
+        long delayNanos = platform.drawDelayNanos(NETWORK_DELAY_NANOS);
+        if (drawFault()) {
+            platform.schedule(delayNanos, () -> result.completeExceptionally(new TransportException("timeout", true)));
+            delayNanos = platform.drawDelayNanos(30 * NETWORK_DELAY_NANOS);
+        }
+        platform.schedule(delayNanos, () -> handler.apply(message).whenComplete((response, failure) -> platform.schedule(platform.drawDelayNanos(NETWORK_DELAY_NANOS), () -> {
+            if (failure != null || drawFault()) {
+                result.completeExceptionally(failure != null ? failure : new TransportException("connection lost", true));
+            } else {
+                result.complete(endpoint.responseCodec().decode(endpoint.responseCodec().encode((R) response)));
+            }
+        })));
+        return platform.suspendUntil(result);
+    }
+
+    private CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
+        CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
+        sequencer.submit(request, recipient);
+        appendBatches();
+        return recipient;
+    }
+
+    private void tick() {
+        if (drawFault()) { changeLeader(); }
+        if (drawFault()) {
+            wallClockFrozen = platform.drawChance(0.3);
+            wallOffsetMicros += platform.getRandom().nextLong(-1_000_000, 1_000_000);
+        }
+        sequencer.tick();
+        appendBatches();
+        platform.schedule(TICK_NANOS, this::tick);
+    }
+
+    private void appendBatches() {
+        while (batchesInFlight.size() < 2) {
+            Batch batch = sequencer.pollBatch();
+            if (batch == null) { return; }
+            batchesInFlight.add(batch);
+            Sequencer proposer = sequencer;
+            platform.schedule(platform.drawDelayNanos(REPLICATION_DELAY_NANOS), () -> {
+                if (proposer == sequencer) {
+                    Batch oldest = batchesInFlight.remove();
+                    commit(oldest.entry());
+                    oldest.complete(new AppendResult.Committed());
+                    appendBatches();
+                }
+            });
+        }
+    }
+
+    /** The next leader has a prefix of the entries in flight, and their clients cannot tell which. */
+    private void changeLeader() {
+        int survivingCount = platform.getRandom().nextInt(batchesInFlight.size() + 1);
+        for (Batch batch = batchesInFlight.poll(); batch != null; batch = batchesInFlight.poll()) {
+            if (survivingCount-- > 0) { commit(batch.entry()); }
+            batch.complete(new AppendResult.Indeterminate());
+        }
+        sequencer.abandon().forEach(recipient -> recipient.completeExceptionally(new TransportException("not the leader", false)));
+        state = ClusterState.decode(state.encode());
+        sequencer = new Sequencer(state, 0, maxTailBytes, this, metrics);
+    }
+
+    private void commit(LogEntry entry) {
+        store.apply(entry);
+        state = state.applyEntry(entry.lastTimestamp(), entry.control());
+        logDigest = 31 * logDigest + entry.sections().hashCode();
+    }
+
+    private boolean drawFault() { return platform.drawChance(faultProbability); }
+}
