@@ -1,0 +1,167 @@
+package dev.tidemark.commit.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.dataflow.source.ReadSpec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import static dev.tidemark.commit.sequencer.SequencerFixture.selectAll;
+import static dev.tidemark.commit.sequencer.SequencerFixture.selectKey;
+import dev.tidemark.commit.protocol.SequencerResponse.Committed;
+import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
+import dev.tidemark.commit.protocol.SequencerResponse.Refused;
+import dev.tidemark.commit.sequencer.SequencerFixture.RequestDraft;
+class SequencerTest {
+    private static final TransactionId REQUEST_ID = new TransactionId.Request("request");
+
+    private final SequencerFixture log = new SequencerFixture();
+
+    @Test
+    void timestampsIncreaseUnderFrozenClock() {
+        List<Long> timestamps = LongStream.range(0, 5).mapToObj(id -> ((Committed) log.draftInsert(id).submit().join()).timestamps().getFirst()).toList();
+        assertThat(timestamps).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void onlyUpdatesInTheReadSetConflict() {
+        RequestDraft readsAbsentKey = log.draftInsert(10).withRead(selectKey(1));
+        RequestDraft readsOtherKey = log.draftInsert(11).withRead(selectKey(2));
+        RequestDraft readsEmptyTable = log.draftInsert(12).withRead(selectAll());
+        log.draftInsert(1).submit();
+        assertResponse(readsAbsentKey, Mismatch.class);
+        assertResponse(readsOtherKey, Committed.class);
+        assertResponse(readsEmptyTable, Mismatch.class);
+    }
+
+    @Test
+    void requestFromBeforeNewLeaderIsMismatch() {
+        RequestDraft stale = log.draftInsert(1).withRead(selectKey(1));
+        log.draftInsert(1).submit();
+        log.changeLeader();
+        assertResponse(stale, Mismatch.class);
+        assertResponse(log.draftInsert(2).withRead(selectKey(2)), Committed.class);
+    }
+
+    @Test
+    void requestOfOlderCatalogIsNotAppended() {
+        assertResponse(log.draftInsert(1).withCatalogVersion(0), SequencerResponse.CatalogMismatch.class);
+        assertThat(log.listRecords()).isEmpty();
+    }
+
+    @Test
+    void duplicateDeliveryCommitsOnce() {
+        RequestDraft request = log.draftInsert(1);
+        assertResponse(request, Committed.class);
+        assertResponse(request, Mismatch.class);
+    }
+
+    @Test
+    void barrierAndFenceStopDelayedRequests() {
+        RequestDraft delayed = log.draftInsert(1).withId(REQUEST_ID);
+        log.submit(new SequencerRequest.Barrier(List.of(REQUEST_ID)));
+        assertResponse(delayed, Mismatch.class);
+        assertThat(log.listRecords()).isEmpty();
+
+        RequestDraft retried = log.draftInsert(1).withId(REQUEST_ID);
+        log.submit(new SequencerRequest.Fence(REQUEST_ID, log.getTimestamp()));
+        assertResponse(retried, Mismatch.class);
+    }
+
+    @Test
+    void fenceDoesNotOverwriteConcurrentCommit() {
+        long readTimestamp = log.getTimestamp();
+        log.draftInsert(1).withId(REQUEST_ID).submit();
+        assertThat(log.submit(new SequencerRequest.Fence(REQUEST_ID, readTimestamp)).join()).isInstanceOf(Mismatch.class);
+    }
+
+    @Test
+    void fencedSessionCannotCommitUnderAnyLeader() {
+        log.submit(new SequencerRequest.Propose(new ControlRecord.SessionFenced("session")));
+        log.changeLeader();
+        assertResponse(log.draftInsert(1), Refused.class);
+    }
+
+    @Test
+    void requestIdOlderThanRetainedOutcomesIsRefused() {
+        RequestDraft request = log.draftInsert(1).withId(REQUEST_ID);
+        log.submit(new SequencerRequest.Propose(new ControlRecord.RetentionAdvanced(0, log.getTimestamp() + 1)));
+        assertResponse(request, Refused.class);
+    }
+
+    @Test
+    void repeatedChunkIsAppendedOnce() {
+        long stageId = log.openStage();
+        appendChunk(stageId, 0);
+        log.changeLeader();
+        appendChunk(stageId, 0);
+        assertThat(log.listRecords()).hasSize(1);
+    }
+
+    @Test
+    void stageWithMissingChunkOrDropRecordCannotCommit() {
+        long stageId = log.openStage();
+        appendChunk(stageId, 1);
+        assertResponse(log.draftInsert(0).withStage(stageId, 2), Refused.class);
+        appendChunk(stageId, 0);
+        log.submit(new SequencerRequest.Propose(new ControlRecord.StageDropped(stageId)));
+        assertResponse(log.draftInsert(0).withStage(stageId, 2), Refused.class);
+    }
+
+    @Test
+    void stagedCommitInvalidatesEarlierReadsOfItsTable() {
+        long stageId = log.openStage();
+        RequestDraft earlier = log.draftInsert(1).withRead(selectKey(1));
+        assertResponse(log.draftInsert(0).withStage(stageId, 0), Committed.class);
+        assertResponse(earlier, Mismatch.class);
+    }
+
+    @Test
+    void reservationDefersOnlyMatchingCommitsUntilItsHolderCommits() {
+        reserve(selectKey(1), 7);
+        CompletableFuture<SequencerResponse> matching = log.draftInsert(1).submit();
+        assertResponse(log.draftInsert(2), Committed.class);
+        assertThat(matching).isNotDone();
+        assertResponse(log.draftInsert(3).withRead(selectKey(1)).withReservation(7), Committed.class);
+        assertThat(matching.getNow(null)).isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void reservationOfDeadHolderTimesOut() {
+        reserve(selectKey(1), 7);
+        CompletableFuture<SequencerResponse> matching = log.draftInsert(1).submit();
+        log.advanceClock(9_999);
+        assertThat(matching).isNotDone();
+        log.advanceClock(1);
+        assertThat(matching.getNow(null)).isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void wholeTableReservationsTakeOneTwentiethOfTheTime() {
+        reserve(selectAll(), 7);
+        log.draftInsert(2).submit();
+        log.advanceClock(10_000);
+        assertThat(provokeMismatch(selectAll(), 7).retryDelayMicros()).isEqualTo(190_000);
+        log.advanceClock(190_000);
+        assertThat(provokeMismatch(selectAll(), 8).reserved()).as("a younger transaction").isFalse();
+    }
+
+    private void reserve(ReadSpec spec, long ownerId) { assertThat(provokeMismatch(spec, ownerId).reserved()).isTrue(); }
+
+    private Mismatch provokeMismatch(ReadSpec spec, long ownerId) {
+        RequestDraft request = log.draftInsert(100).withRead(spec).withReservation(ownerId);
+        log.draftInsert(1).submit();
+        return (Mismatch) request.submit().getNow(null);
+    }
+
+    private void appendChunk(long stageId, int sequence) {
+        log.submit(new SequencerRequest.AppendChunk(stageId, sequence, List.of(new SequencerRequest.ChunkData(0, SequencerFixture.TABLE.id(), Bytes.EMPTY))));
+    }
+
+    private static void assertResponse(RequestDraft request, Class<? extends SequencerResponse> expectedType) { assertThat(request.submit().getNow(null)).isInstanceOf(expectedType); }
+}
