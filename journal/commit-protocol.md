@@ -1,0 +1,34 @@
+# Where a statement catches up
+
+## Problem
+
+A statement must commit at exactly the timestamp at which its change set is valid. Taken literally, that admits one winner per replication round.
+
+## What other systems do
+
+- **Materialize txn-wal** (module documentation in `src/txn-wal/src/lib.rs`). One small shard orders all writes, and one append to it advances the frontier of every data shard. Large batches are written first without a final timestamp and get one at commit, so a retry is cheap. Serializable read-then-write is "write at the read timestamp plus one". Its documentation says that of N concurrent transactions one commits and the others retry. Taken from it: one log whose entries advance every partition, staged chunks without timestamps, and an append result that separates a lost race from an unknown outcome.
+- **FoundationDB** (its wiki page on the commit path, and its page on automatic idempotency). Commits are batched, and a resolver checks read ranges against recent writes, so disjoint transactions do not conflict. A conflict aborts the transaction, and a commit with an unknown result needs an id stored with the write. Taken from it: the tail as a bounded window of recent writes, and outcomes stored with the data.
+- Neither lets a conflicting transaction commit without another round trip. That is what a hot row needs.
+
+`journal/` has a separate entry on frontiers and consolidation in the operators.
+
+## Options
+
+1. **Fold only row-local and key-bound statements**, the starting design. It needs a classification of plans and a second, restricted evaluator. It also leaves a tenth of the corrections (those with a subquery or INSERT ... SELECT) on the mismatch path, and under Zipf 0.99 they hit rows that change hundreds of times a second.
+2. **Fold by size instead of shape** (chosen). A request carries every row that the statement read, keyed by the read that returned it. On a conflict the sequencer applies the tail to those rows and runs the ordinary dataflow on them. A read that the carried rows do not cover throws, which is a mismatch. The allowlist is then not a list of shapes but one rule that is checked at run time: nothing may be read that was not read before. Unprobed unique keys fall under the same rule. An aggregate that workers computed is carried as its partial sums, so a statement that reads a view of a busy table folds too. Atomic batches and whole pipelines need no extra code.
+
+The work of option 2 is proportional to what the statement read, not to what changed, so it is bounded at 8,192 rows. Above that, a linear statement is folded from the changes alone, and any other gets a mismatch.
+
+## Where the dataflow runs
+
+The starting design keeps a statement's dataflow on the workers. It runs on the gateway instead, and workers only answer "rows at T" and "changes between T1 and T2". Workers then hold no state per statement: losing one in the middle of a sweep costs one repeated page, and hedging is safe. The price is that a sweep's rows cross the network once more and are evaluated by one thread.
+
+## Unknown outcomes
+
+The first idea was to resubmit under the same id until an answer arrives. A counterexample rules it out: attempt 1 is delayed in the network, attempt 2 is folded into an error and reported, and attempt 1 then arrives and is folded into a success. So the gateway sends a barrier first. The barrier is only a marker under the outcome's key in the tail. Once it is evicted, or the leader changes, the old request is below the tail and gets a mismatch anyway.
+
+Session ids are not probed on the workers, which saves a read per write. Their fence is therefore in the replicated state and not in the outcome table.
+
+## Staged commits and the tail
+
+A summary of a staged commit's keys was planned. Instead the commit raises the table's horizon in the tail, and the few requests in flight on that table take one more round trip, once per sweep.
