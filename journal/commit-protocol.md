@@ -32,3 +32,7 @@ Session ids are not probed on the workers, which saves a read per write. Their f
 ## Staged commits and the tail
 
 A summary of a staged commit's keys was planned. Instead the commit raises the table's horizon in the tail, and the few requests in flight on that table take one more round trip, once per sweep.
+
+## Bugs that the simulation found
+
+- **Seed 22, first run.** A batch inserted a key, and a later statement of it was large enough to be staged. Staging switched the key check from a probe to the workers' validation of the whole stage. A concurrent insertion of that key then reached the later statement during catch-up, which saw two rows with one key. Validation of the sum could also have passed, had the later statement deleted both. Now every insertion that precedes a reading statement is probed, staged or not.

@@ -1,8 +1,5 @@
 package dev.tidemark.commit.change;
 
-
-import dev.tidemark.sql.plan.Plans;
-
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.DataflowPlan;
@@ -10,6 +7,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -37,8 +37,7 @@ public final class LiveTransaction implements AutoCloseable {
     private Overlay overlay = new Overlay();
     private int succeededCount;
     private @Nullable SqlError error;
-    private boolean hasUncheckedKeys;
-    private boolean readsUncheckedKeys;
+    private int lastReaderIndex = -1;
 
     /**
      * Starts without statements.
@@ -58,6 +57,12 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     public void add(LiveStatement statement) {
+        if (statement.readsTables()) {
+            lastReaderIndex = statements.size();
+            if (router.isStaged()) {
+                restartPass();
+            }
+        }
         statements.add(statement);
     }
 
@@ -96,14 +101,7 @@ public final class LiveTransaction implements AutoCloseable {
     public void evaluateUpTo(int statementCount) {
         while (error == null && succeededCount < statementCount) {
             LiveStatement statement = statements.get(succeededCount);
-            if (hasUncheckedKeys && statement.readsTables()) {
-                // The statement could delete a duplicate that the stage holds, and so hide it from a later check.
-                readsUncheckedKeys = true;
-                checkStagedKeys();
-                if (error != null) {
-                    return;
-                }
-            }
+
             statement.setSource(createSource(source, overlay));
             hydrateIfNecessary(statement);
             finishStatement(statement);
@@ -129,7 +127,7 @@ public final class LiveTransaction implements AutoCloseable {
             return;
         }
         error = host.validateStage(timestamp);
-        hasUncheckedKeys = false;
+
         while (error != null && succeededCount > 0) {
             if (statements.get(--succeededCount).insertsKeys()) {
                 break;
@@ -194,11 +192,6 @@ public final class LiveTransaction implements AutoCloseable {
         return router.isStaged();
     }
 
-    /** Returns whether a statement read a table after staged insertions, whose keys must then stay absent until the commit. */
-    public boolean readsStagedKeys() {
-        return readsUncheckedKeys;
-    }
-
     public List<CarriedRead> getCarriedReads() {
         return workingSet.toReads();
     }
@@ -229,7 +222,7 @@ public final class LiveTransaction implements AutoCloseable {
         if (error != null) {
             return;
         }
-        hasUncheckedKeys |= router.isStaged() && statement.insertsKeys();
+
         ExecutablePlan plan = statement.getPlan();
         TableDefinition table = plan == null ? null : plan.getTargetTable();
         if (statement.getUpdates() == null && table != null) {
@@ -255,7 +248,10 @@ public final class LiveTransaction implements AutoCloseable {
                 keys.remove();
             }
         }
-        List<Update> existingRows = router.isStaged() || newKeys.isEmpty() ? List.of() : source.probe(table, newKeys);
+        // Workers check the keys of a stage, but only of its sum. A later statement must not see a duplicate, or delete
+        // it.
+        boolean needsProbe = !newKeys.isEmpty() && (!router.isStaged() || succeededCount < lastReaderIndex);
+        List<Update> existingRows = needsProbe ? source.probe(table, newKeys) : List.of();
         return existingRows.isEmpty()
                 ? null
                 : WriteExpansion.createUniqueViolation(

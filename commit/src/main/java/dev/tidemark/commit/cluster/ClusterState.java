@@ -1,8 +1,8 @@
 package dev.tidemark.commit.cluster;
 
-import dev.tidemark.commit.format.LogFormat;
 import com.google.common.base.Verify;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
@@ -88,8 +88,11 @@ public record ClusterState(
 
     /** Returns the state after the entry that ends at {@code timestamp} and has the control bytes {@code control}. */
     public ClusterState applyEntry(long timestamp, Bytes control) {
-        ClusterState next = new ClusterState(timestamp, catalog, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
-        for (ControlRecord record : LogFormat.decodeControl(control)) { next = next.apply(record); }
+        ClusterState next = new ClusterState(
+                timestamp, catalog, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
+        for (ControlRecord record : LogFormat.decodeControl(control)) {
+            next = next.apply(record);
+        }
         return next;
     }
 

@@ -1,11 +1,13 @@
 package dev.tidemark.commit.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.core.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+
 class ResultRowsTest {
     @Test
     void spilledRowsKeepTheirOrderAndHonourRetractions() {
@@ -19,6 +21,10 @@ class ResultRowsTest {
         List<Long> values = new ArrayList<>();
         rows.openCursor().drain(update -> values.add(update.row().getLong(0)));
 
-        assertThat(values).isEqualTo(LongStream.range(0, 100_000).filter(value -> value != 5 && value != 99_998).boxed().toList());
+        assertThat(values)
+                .isEqualTo(LongStream.range(0, 100_000)
+                        .filter(value -> value != 5 && value != 99_998)
+                        .boxed()
+                        .toList());
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.commit.control;
 
-import dev.tidemark.core.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -8,6 +7,7 @@ import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;

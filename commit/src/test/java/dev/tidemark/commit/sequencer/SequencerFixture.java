@@ -25,38 +25,64 @@ import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+
 /** A sequencer with a manual clock over one table {@code (id, amount)}, whose entries commit as soon as they are polled. */
 final class SequencerFixture implements SequencerClock {
-    static final TableDefinition TABLE = new TableDefinition(SystemTables.FIRST_USER_ID, "t", TableKind.BASE,
-            List.of(ColumnDefinition.of("id", SqlType.INT8), ColumnDefinition.of("amount", SqlType.INT8)), List.of(0), "t_pkey", List.of(), List.of(), List.of(), List.of());
+    static final TableDefinition TABLE = new TableDefinition(
+            SystemTables.FIRST_USER_ID,
+            "t",
+            TableKind.BASE,
+            List.of(ColumnDefinition.of("id", SqlType.INT8), ColumnDefinition.of("amount", SqlType.INT8)),
+            List.of(0),
+            "t_pkey",
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of());
 
     private final List<LogEntry> entries = new ArrayList<>();
     private ClusterState state = ClusterState.INITIAL
             .apply(new ControlRecord.TopologyChanged(new Topology(1, Map.of(), List.of(List.of(1)))))
-            .apply(new ControlRecord.CatalogChanged(new Catalog(1, TABLE.id() + 1, Map.of(TABLE.id(), TABLE), Map.of(), Map.of(), Map.of())));
+            .apply(new ControlRecord.CatalogChanged(
+                    new Catalog(1, TABLE.id() + 1, Map.of(TABLE.id(), TABLE), Map.of(), Map.of(), Map.of())));
     private Sequencer sequencer = createSequencer();
     private long nowMicros;
     private long transactionCount;
 
-    static ReadSpec selectKey(long id) { return ReadSpec.of(TABLE.id(), new KeyCondition.Equal(List.of(0), Set.of(KeyCodec.encode(id)))); }
+    static ReadSpec selectKey(long id) {
+        return ReadSpec.of(TABLE.id(), new KeyCondition.Equal(List.of(0), Set.of(KeyCodec.encode(id))));
+    }
 
-    static ReadSpec selectAll() { return ReadSpec.of(TABLE.id(), KeyCondition.ALL); }
+    static ReadSpec selectAll() {
+        return ReadSpec.of(TABLE.id(), KeyCondition.ALL);
+    }
 
     @Override
-    public long getWallMicros() { return 1; }
+    public long getWallMicros() {
+        return 1;
+    }
 
     @Override
-    public long getMonotonicMicros() { return nowMicros; }
+    public long getMonotonicMicros() {
+        return nowMicros;
+    }
 
-    long getTimestamp() { return state.lastTimestamp(); }
+    long getTimestamp() {
+        return state.lastTimestamp();
+    }
 
-    List<PartitionRecord> listRecords() { return entries.stream().flatMap(entry -> entry.sections().stream()).flatMap(section -> LogFormat.decodeSection(section.data()).stream()).toList(); }
+    List<PartitionRecord> listRecords() {
+        return entries.stream()
+                .flatMap(entry -> entry.sections().stream())
+                .flatMap(section -> LogFormat.decodeSection(section.data()).stream())
+                .toList();
+    }
 
     void advanceClock(long micros) {
         nowMicros += micros;
@@ -64,7 +90,9 @@ final class SequencerFixture implements SequencerClock {
         commitEntries();
     }
 
-    void changeLeader() { sequencer = createSequencer(); }
+    void changeLeader() {
+        sequencer = createSequencer();
+    }
 
     /** Returns the response, or an incomplete future if the request is deferred. */
     CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
@@ -74,17 +102,26 @@ final class SequencerFixture implements SequencerClock {
         return response;
     }
 
-    long openStage() { return ((SequencerResponse.Done) submit(new SequencerRequest.OpenStage(1)).join()).timestamp(); }
+    long openStage() {
+        return ((SequencerResponse.Done)
+                        submit(new SequencerRequest.OpenStage(1)).join())
+                .timestamp();
+    }
 
     /** Starts a request that reads at the current end of the log and inserts the row {@code id}. */
-    RequestDraft draftInsert(long id) { return new RequestDraft(id); }
+    RequestDraft draftInsert(long id) {
+        return new RequestDraft(id);
+    }
 
-    private Sequencer createSequencer() { return new Sequencer(state, 0, 1 << 20, this, SequencerMetrics.register(new SimpleMeterRegistry())); }
+    private Sequencer createSequencer() {
+        return new Sequencer(state, 0, 1 << 20, this, SequencerMetrics.register(new SimpleMeterRegistry()));
+    }
 
     private void commitEntries() {
         for (Batch batch = sequencer.pollBatch(); batch != null; batch = sequencer.pollBatch()) {
             entries.add(batch.entry());
-            state = state.applyEntry(batch.entry().lastTimestamp(), batch.entry().control());
+            state = state.applyEntry(
+                    batch.entry().lastTimestamp(), batch.entry().control());
             batch.complete(new AppendResult.Committed());
         }
     }
@@ -99,23 +136,54 @@ final class SequencerFixture implements SequencerClock {
         private CommitRequest.StageCommit stage;
         private CommitRequest.ReservationRequest reservation;
 
-        private RequestDraft(long rowId) { this.rowId = rowId; }
+        private RequestDraft(long rowId) {
+            this.rowId = rowId;
+        }
 
-        RequestDraft withRead(ReadSpec spec) { reads = List.of(spec); return this; }
+        RequestDraft withRead(ReadSpec spec) {
+            reads = List.of(spec);
+            return this;
+        }
 
-        RequestDraft withId(TransactionId newId) { id = newId; return this; }
+        RequestDraft withId(TransactionId newId) {
+            id = newId;
+            return this;
+        }
 
-        RequestDraft withCatalogVersion(long version) { catalogVersion = version; return this; }
+        RequestDraft withCatalogVersion(long version) {
+            catalogVersion = version;
+            return this;
+        }
 
-        RequestDraft withStage(long stageId, int chunkCount) { stage = new CommitRequest.StageCommit(stageId, chunkCount, Set.of(TABLE.id()), List.of()); return this; }
+        RequestDraft withStage(long stageId, int chunkCount) {
+            stage = new CommitRequest.StageCommit(stageId, chunkCount, Set.of(TABLE.id()), List.of());
+            return this;
+        }
 
-        RequestDraft withReservation(long ownerId) { reservation = new CommitRequest.ReservationRequest(ownerId, 10_000); return this; }
+        RequestDraft withReservation(long ownerId) {
+            reservation = new CommitRequest.ReservationRequest(ownerId, 10_000);
+            return this;
+        }
 
         CompletableFuture<SequencerResponse> submit() {
-            List<TableChanges> changes = stage != null ? List.of() : List.of(new TableChanges(TABLE.id(), false, List.of(new RowChange(KeyCodec.encode(rowId), null, Row.of(rowId, 0L)))));
-            return SequencerFixture.this.submit(new CommitRequest(readTimestamp, catalogVersion, readTimestamp, new CommitRequest.Reads(CommitRequest.Folding.NONE, List.of(), reads, List.of()),
-                    List.of(new CommitRequest.StatementRequest(null, new Effect(changes, new StatementOutput(1, List.of(), false)))), null,
-                    List.of(new CommitRequest.Boundary(1, id, true)), stage, null, reservation));
+            List<TableChanges> changes = stage != null
+                    ? List.of()
+                    : List.of(new TableChanges(
+                            TABLE.id(),
+                            false,
+                            List.of(new RowChange(KeyCodec.encode(rowId), null, Row.of(rowId, 0L)))));
+            return SequencerFixture.this.submit(new CommitRequest(
+                    readTimestamp,
+                    catalogVersion,
+                    readTimestamp,
+                    new CommitRequest.Reads(CommitRequest.Folding.NONE, List.of(), reads, List.of()),
+                    List.of(new CommitRequest.StatementRequest(
+                            null, new Effect(changes, new StatementOutput(1, List.of(), false)))),
+                    null,
+                    List.of(new CommitRequest.Boundary(1, id, true)),
+                    stage,
+                    null,
+                    reservation));
         }
     }
 }

@@ -1,22 +1,24 @@
 package dev.tidemark.commit.sequencer;
 
+import static dev.tidemark.commit.sequencer.SequencerFixture.selectAll;
+import static dev.tidemark.commit.sequencer.SequencerFixture.selectKey;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.commit.protocol.SequencerResponse.Committed;
+import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
+import dev.tidemark.commit.protocol.SequencerResponse.Refused;
+import dev.tidemark.commit.sequencer.SequencerFixture.RequestDraft;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static dev.tidemark.commit.sequencer.SequencerFixture.selectAll;
-import static dev.tidemark.commit.sequencer.SequencerFixture.selectKey;
-import dev.tidemark.commit.protocol.SequencerResponse.Committed;
-import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
-import dev.tidemark.commit.protocol.SequencerResponse.Refused;
-import dev.tidemark.commit.sequencer.SequencerFixture.RequestDraft;
+
 class SequencerTest {
     private static final TransactionId REQUEST_ID = new TransactionId.Request("request");
 
@@ -24,7 +26,11 @@ class SequencerTest {
 
     @Test
     void timestampsIncreaseUnderFrozenClock() {
-        List<Long> timestamps = LongStream.range(0, 5).mapToObj(id -> ((Committed) log.draftInsert(id).submit().join()).timestamps().getFirst()).toList();
+        List<Long> timestamps = LongStream.range(0, 5)
+                .mapToObj(id -> ((Committed) log.draftInsert(id).submit().join())
+                        .timestamps()
+                        .getFirst())
+                .toList();
         assertThat(timestamps).isSorted().doesNotHaveDuplicates();
     }
 
@@ -77,7 +83,9 @@ class SequencerTest {
     void fenceDoesNotOverwriteConcurrentCommit() {
         long readTimestamp = log.getTimestamp();
         log.draftInsert(1).withId(REQUEST_ID).submit();
-        assertThat(log.submit(new SequencerRequest.Fence(REQUEST_ID, readTimestamp)).join()).isInstanceOf(Mismatch.class);
+        assertThat(log.submit(new SequencerRequest.Fence(REQUEST_ID, readTimestamp))
+                        .join())
+                .isInstanceOf(Mismatch.class);
     }
 
     @Test
@@ -148,10 +156,14 @@ class SequencerTest {
         log.advanceClock(10_000);
         assertThat(provokeMismatch(selectAll(), 7).retryDelayMicros()).isEqualTo(190_000);
         log.advanceClock(190_000);
-        assertThat(provokeMismatch(selectAll(), 8).reserved()).as("a younger transaction").isFalse();
+        assertThat(provokeMismatch(selectAll(), 8).reserved())
+                .as("a younger transaction")
+                .isFalse();
     }
 
-    private void reserve(ReadSpec spec, long ownerId) { assertThat(provokeMismatch(spec, ownerId).reserved()).isTrue(); }
+    private void reserve(ReadSpec spec, long ownerId) {
+        assertThat(provokeMismatch(spec, ownerId).reserved()).isTrue();
+    }
 
     private Mismatch provokeMismatch(ReadSpec spec, long ownerId) {
         RequestDraft request = log.draftInsert(100).withRead(spec).withReservation(ownerId);
@@ -160,8 +172,13 @@ class SequencerTest {
     }
 
     private void appendChunk(long stageId, int sequence) {
-        log.submit(new SequencerRequest.AppendChunk(stageId, sequence, List.of(new SequencerRequest.ChunkData(0, SequencerFixture.TABLE.id(), Bytes.EMPTY))));
+        log.submit(new SequencerRequest.AppendChunk(
+                stageId,
+                sequence,
+                List.of(new SequencerRequest.ChunkData(0, SequencerFixture.TABLE.id(), Bytes.EMPTY))));
     }
 
-    private static void assertResponse(RequestDraft request, Class<? extends SequencerResponse> expectedType) { assertThat(request.submit().getNow(null)).isInstanceOf(expectedType); }
+    private static void assertResponse(RequestDraft request, Class<? extends SequencerResponse> expectedType) {
+        assertThat(request.submit().getNow(null)).isInstanceOf(expectedType);
+    }
 }

@@ -1,15 +1,17 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.CarriedRead;
 import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.commit.protocol.CommitRequest.Folding;
 import dev.tidemark.commit.protocol.CommitRequest.StatementRequest;
-import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,13 +77,16 @@ final class RequestBuilder {
         if (folding == Folding.REEVALUATE) {
             return new CommitRequest.Reads(folding, live.getCarriedReads(), List.of(), workspace.getValidatedReads());
         }
-        List<ReadSpec> specs = new CommitRequest.Reads(
-                        folding, live.getCarriedReads(), live.getUncarriedReads(), List.of())
-                .listDependencies();
+        ReadSet reads = new ReadSet();
+        live.getUncarriedReads().forEach(reads::add);
+        live.getCarriedReads().stream()
+                .map(CarriedRead::spec)
+                .filter(spec -> !WorkingSet.isHint(spec))
+                .forEach(reads::add);
         if (live.isStaged()) {
-            specs.addAll(workspace.openStage().getNewKeyReads());
+            workspace.openStage().getNewKeyReads().forEach(reads::add);
         }
-        return new CommitRequest.Reads(folding, List.of(), specs, workspace.getValidatedReads());
+        return new CommitRequest.Reads(folding, List.of(), reads.toSpecs(), workspace.getValidatedReads());
     }
 
     private static CommitRequest.@Nullable Program findProgram(LiveStatement statement) {

@@ -21,7 +21,6 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,11 +118,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     /** Returns the reads that no concurrent transaction may change. */
     List<ReadSpec> getValidatedReads() {
-        List<ReadSpec> queryReads = state.getQueryReads().toSpecs();
-        return live.readsStagedKeys()
-                ? Stream.concat(queryReads.stream(), openStage().getNewKeyReads().stream())
-                        .toList()
-                : queryReads;
+        return state.getQueryReads().toSpecs();
     }
 
     void markStageCommitted() {

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
@@ -19,6 +20,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+
 /**
  * Runs real coordinators and the real sequencer under a seeded schedule of faults. The store checks every entry, the
  * history must equal a serial replay, and after the faults end every transaction must finish.
@@ -34,19 +36,35 @@ class CommitSimulationTest {
     @Test
     void historiesAreSerializableAndMakeProgress() {
         Long onlySeed = Long.getLong("simulation.seed");
-        LongStream seeds = onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 2_000));
-        List<SequencerMetrics> metrics = seeds.parallel().mapToObj(seed -> runSimulation(seed).getMetrics()).toList();
+        LongStream seeds = onlySeed != null
+                ? LongStream.of(onlySeed)
+                : LongStream.range(0, Long.getLong("simulation.seeds", 2_000));
+        List<SequencerMetrics> metrics = seeds.parallel()
+                .mapToObj(seed -> runSimulation(seed).getMetrics())
+                .toList();
 
         if (onlySeed == null) {
-            List<Function<SequencerMetrics, Counter>> paths = List.of(SequencerMetrics::folds, SequencerMetrics::mismatches, SequencerMetrics::reservations, SequencerMetrics::deferrals, SequencerMetrics::chunks);
-            assertThat(paths).as("every commit path is exercised").allMatch(path -> metrics.stream().mapToDouble(run -> path.apply(run).count()).sum() > metrics.size());
+            List<Function<SequencerMetrics, Counter>> paths = List.of(
+                    SequencerMetrics::folds,
+                    SequencerMetrics::mismatches,
+                    SequencerMetrics::reservations,
+                    SequencerMetrics::deferrals,
+                    SequencerMetrics::chunks);
+            assertThat(paths)
+                    .as("every commit path is exercised")
+                    .allMatch(path -> metrics.stream()
+                                    .mapToDouble(run -> path.apply(run).count())
+                                    .sum()
+                            > metrics.size());
         }
     }
 
     @Test
     void seedDeterminesTheLog() {
         for (long seed = 0; seed < 10; seed++) {
-            assertThat(runSimulation(seed).getLogDigest()).isEqualTo(runSimulation(seed).getLogDigest()).isNotEqualTo(runSimulation(seed + 1).getLogDigest());
+            assertThat(runSimulation(seed).getLogDigest())
+                    .isEqualTo(runSimulation(seed).getLogDigest())
+                    .isNotEqualTo(runSimulation(seed + 1).getLogDigest());
         }
     }
 
@@ -61,9 +79,13 @@ class CommitSimulationTest {
     private static SimulatedCluster simulate(SimulatedPlatform platform) {
         SplittableRandom random = platform.getRandom();
         SimulatedCluster cluster = new SimulatedCluster(platform, random.nextBoolean() ? 1 << 20 : 8_000);
-        RequestLimits limits = platform.drawChance(0.3) ? RequestLimits.DEFAULT : new RequestLimits(random.nextInt(2, 24), 1 << 20, random.nextInt(16, 256));
+        RequestLimits limits = platform.drawChance(0.3)
+                ? RequestLimits.DEFAULT
+                : new RequestLimits(random.nextInt(2, 24), 1 << 20, random.nextInt(16, 256));
         SimulatedHistory history = new SimulatedHistory();
-        List<SimulatedClient> clients = IntStream.range(0, CLIENT_COUNT).mapToObj(index -> new SimulatedClient("client" + index, platform, cluster, limits, history)).toList();
+        List<SimulatedClient> clients = IntStream.range(0, CLIENT_COUNT)
+                .mapToObj(index -> new SimulatedClient("client" + index, platform, cluster, limits, history))
+                .toList();
         SimulatedClient administrator = new SimulatedClient("administrator", platform, cluster, limits, history);
         platform.runInBackground(() -> {
             LedgerModel.SCHEMA.forEach(administrator::executeDdl);
@@ -72,7 +94,8 @@ class CommitSimulationTest {
         platform.runUntilIdle(TIMEOUT_NANOS);
 
         cluster.setFaultProbability(random.nextInt(3) * 0.02);
-        clients.forEach(client -> platform.runInBackground(() -> IntStream.range(0, FAULTY_TRANSACTION_COUNT).forEach(_ -> client.runTransaction(true))));
+        clients.forEach(client -> platform.runInBackground(
+                () -> IntStream.range(0, FAULTY_TRANSACTION_COUNT).forEach(_ -> client.runTransaction(true))));
         platform.runInBackground(() -> {
             platform.sleep(random.nextLong(100_000_000), new Cancellation());
             administrator.executeDdl("CREATE TABLE unrelated (id int)");
@@ -80,10 +103,13 @@ class CommitSimulationTest {
         platform.runUntilIdle(TIMEOUT_NANOS);
 
         cluster.setFaultProbability(0);
-        clients.forEach(client -> platform.runInBackground(() -> IntStream.range(0, HEALED_TRANSACTION_COUNT).forEach(_ -> {
-            SqlError error = client.runTransaction(false);
-            assertThat(error == null || error.message().endsWith("that this transaction read")).as("after healing: %s", error).isTrue();
-        })));
+        clients.forEach(client -> platform.runInBackground(() -> IntStream.range(0, HEALED_TRANSACTION_COUNT)
+                .forEach(_ -> {
+                    SqlError error = client.runTransaction(false);
+                    assertThat(error == null || error.message().endsWith("that this transaction read"))
+                            .as("after healing: %s", error)
+                            .isTrue();
+                })));
         platform.runUntilIdle(TIMEOUT_NANOS);
 
         verifyFinalState(cluster, history);
@@ -95,11 +121,21 @@ class CommitSimulationTest {
         Map<String, List<Row>> expectedRows = history.verify().listRows();
         for (TableDefinition table : cluster.getState().catalog().tables().values()) {
             if (expectedRows.containsKey(table.name())) {
-                int[] visibleColumns = IntStream.range(0, table.columns().size()).filter(index -> !table.columns().get(index).hidden()).toArray();
-                assertThat(store.listRows(table.id(), store.getLastTimestamp()).stream().map(row -> Row.of(Arrays.stream(visibleColumns).mapToObj(row::get).toArray())))
-                        .as(table.name()).containsExactlyInAnyOrderElementsOf(expectedRows.get(table.name()));
+                int[] visibleColumns = IntStream.range(0, table.columns().size())
+                        .filter(index -> !table.columns().get(index).hidden())
+                        .toArray();
+                assertThat(store.listRows(table.id(), store.getLastTimestamp()).stream()
+                                .map(row -> Row.of(Arrays.stream(visibleColumns)
+                                        .mapToObj(row::get)
+                                        .toArray())))
+                        .as(table.name())
+                        .containsExactlyInAnyOrderElementsOf(expectedRows.get(table.name()));
             }
         }
-        assertThat(store.listRows(SystemTables.OUTCOMES.id(), store.getLastTimestamp()).stream().map(Outcome::fromRow).filter(Outcome::committed)).as("committed outcomes").hasSize(history.getCommitCount());
+        assertThat(store.listRows(SystemTables.OUTCOMES.id(), store.getLastTimestamp()).stream()
+                        .map(Outcome::fromRow)
+                        .filter(Outcome::committed))
+                .as("committed outcomes")
+                .hasSize(history.getCommitCount());
     }
 }

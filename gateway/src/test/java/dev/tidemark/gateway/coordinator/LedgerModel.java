@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.coordinator;
 
-import java.util.function.BiPredicate;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -13,10 +12,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+
 /** The tables of the simulation in plain Java, on which its history is replayed serially. */
 final class LedgerModel {
     static final List<String> SCHEMA = List.of(
@@ -34,9 +35,13 @@ final class LedgerModel {
     private final List<Row> audit = new ArrayList<>();
 
     private record Account(long id, long branch, long balance, Long code) {
-        Account withBalance(long newBalance) { return new Account(id, branch, newBalance, code); }
+        Account withBalance(long newBalance) {
+            return new Account(id, branch, newBalance, code);
+        }
 
-        Row toRow() { return Row.of(id, branch, balance, code); }
+        Row toRow() {
+            return Row.of(id, branch, balance, code);
+        }
     }
 
     /** A statement, and its meaning: it changes the model and returns its result rows, or throws. Each result row counts once. */
@@ -52,13 +57,26 @@ final class LedgerModel {
 
     /** Returns the visible columns of every row, by table name. */
     Map<String, List<Row>> listRows() {
-        return Map.of("accounts", accounts.stream().map(Account::toRow).toList(), "audit", audit,
-                "holds", holds.entrySet().stream().map(hold -> Row.of(hold.getKey(), hold.getValue())).toList());
+        return Map.of(
+                "accounts",
+                accounts.stream().map(Account::toRow).toList(),
+                "audit",
+                audit,
+                "holds",
+                holds.entrySet().stream()
+                        .map(hold -> Row.of(hold.getKey(), hold.getValue()))
+                        .toList());
     }
 
     static Operation drawQuery(SplittableRandom random) {
         long branch = random.nextInt(BRANCH_COUNT);
-        return new Operation("SELECT * FROM accounts WHERE branch = $1", List.of(branch), false, model -> model.selectAccounts(account -> account.branch() == branch).map(Account::toRow).toList());
+        return new Operation(
+                "SELECT * FROM accounts WHERE branch = $1",
+                List.of(branch),
+                false,
+                model -> model.selectAccounts(account -> account.branch() == branch)
+                        .map(Account::toRow)
+                        .toList());
     }
 
     static Operation drawBlindWrite(SplittableRandom random) {
@@ -66,13 +84,22 @@ final class LedgerModel {
         long other = random.nextInt(ID_COUNT);
         if (random.nextBoolean()) {
             return new Operation("INSERT INTO holds VALUES ($1, $2) RETURNING id", List.of(id, other), true, model -> {
-                if (model.holds.putIfAbsent(id, other) != null) { throw new SqlException(SqlState.UNIQUE_VIOLATION, "holds"); }
+                if (model.holds.putIfAbsent(id, other) != null) {
+                    throw new SqlException(SqlState.UNIQUE_VIOLATION, "holds");
+                }
                 return List.of(Row.of(id));
             });
         }
         long lastId = id + (random.nextInt(3) == 0 ? random.nextInt(8) : 0);
-        return new Operation("INSERT INTO accounts SELECT n, n % 4, 10 FROM generate_series($1, $2) AS n RETURNING *", List.of(id, lastId), true,
-                model -> model.replace(List.of(), LongStream.rangeClosed(id, lastId).mapToObj(n -> new Account(n, n % BRANCH_COUNT, 10, null)).toList()));
+        return new Operation(
+                "INSERT INTO accounts SELECT n, n % 4, 10 FROM generate_series($1, $2) AS n RETURNING *",
+                List.of(id, lastId),
+                true,
+                model -> model.replace(
+                        List.of(),
+                        LongStream.rangeClosed(id, lastId)
+                                .mapToObj(n -> new Account(n, n % BRANCH_COUNT, 10, null))
+                                .toList()));
     }
 
     static Operation drawReadDependentWrite(SplittableRandom random) {
@@ -80,61 +107,165 @@ final class LedgerModel {
         long branch = random.nextInt(BRANCH_COUNT);
         long amount = random.nextInt(20);
         return switch (random.nextInt(16)) {
-            case 0, 1 -> createUpdate("balance = balance + 1 WHERE id = $1", List.of(id), (_, account) -> account.id() == id, (_, account) -> account.withBalance(account.balance() + 1));
-            case 2 -> createUpdate("branch = $1 WHERE id = $2", List.of(branch, id), (_, account) -> account.id() == id, (_, account) -> new Account(id, branch, account.balance(), account.code()));
-            case 3 -> createUpdate("balance = balance - 1 WHERE branch = $1", List.of(branch), (_, account) -> account.branch() == branch, (_, account) -> account.withBalance(account.balance() - 1));
-            case 4 -> createUpdate("balance = balance + 2 WHERE balance < $1", List.of(amount), (_, account) -> account.balance() < amount, (_, account) -> account.withBalance(account.balance() + 2));
-            case 5 -> createUpdate("id = $1 WHERE id = $2", List.of(amount, id), (_, account) -> account.id() == id, (_, account) -> new Account(amount, account.branch(), account.balance(), account.code()));
-            case 6 -> createUpdate("code = balance * 100 + id % 12 WHERE branch = $1", List.of(branch), (_, account) -> account.branch() == branch,
-                    (_, account) -> new Account(account.id(), branch, account.balance(), account.balance() * 100 + account.id() % 12));
-            case 7 -> createUpdate("balance = 100 / (balance - $1) WHERE id >= $2", List.of(amount, id), (_, account) -> account.id() >= id, (_, account) -> account.withBalance(divide(100, account.balance() - amount)));
-            case 8 -> createUpdate("balance = balance + 3 WHERE branch <= $1 AND NOT EXISTS (SELECT 1 FROM holds h WHERE h.account_id = a.id)", List.of(branch),
-                    (model, account) -> account.branch() <= branch && !model.holds.containsValue(account.id()), (_, account) -> account.withBalance(account.balance() + 3));
-            case 9 -> createUpdate("balance = (SELECT count(*) FROM accounts WHERE balance > $1) WHERE id = $2", List.of(amount, id), (_, account) -> account.id() == id,
-                    (model, account) -> account.withBalance(model.selectAccounts(other -> other.balance() > amount).count()));
-            case 10 -> createUpdate("balance = balance + 5 WHERE id IN (SELECT id FROM accounts ORDER BY balance, id LIMIT 2)", List.of(),
-                    (model, account) -> model.accounts.stream().sorted(Comparator.comparingLong(Account::balance).thenComparingLong(Account::id)).limit(2).anyMatch(account::equals),
-                    (_, account) -> account.withBalance(account.balance() + 5));
-            case 11 -> new Operation("DELETE FROM accounts WHERE balance > $1 RETURNING *", List.of(amount + 5), false, model -> {
-                List<Account> deleted = model.selectAccounts(account -> account.balance() > amount + 5).toList();
-                model.replace(deleted, List.of());
-                return deleted.stream().map(Account::toRow).toList();
-            });
-            case 12 -> new Operation("DELETE FROM holds USING accounts a WHERE a.id = account_id AND a.branch <> $1 RETURNING holds.id", List.of(branch), false, model -> {
-                List<Long> deleted = model.holds.keySet().stream().filter(holdId -> model.selectAccounts(account -> account.id() == model.holds.get(holdId) && account.branch() != branch).findAny().isPresent()).toList();
-                deleted.forEach(model.holds::remove);
-                return deleted.stream().map(Row::of).toList();
-            });
-            case 13 -> new Operation("INSERT INTO audit SELECT branch, balance FROM accounts WHERE branch <= $1 RETURNING *", List.of(branch), false, model -> {
-                List<Row> rows = model.selectAccounts(account -> account.branch() <= branch).map(account -> Row.of(account.branch(), account.balance())).toList();
-                model.audit.addAll(rows);
-                return rows;
-            });
-            default -> new Operation("INSERT INTO accounts VALUES ($1, $2, $3) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1 RETURNING *", List.of(id, branch, amount), false, model -> {
-                List<Account> existing = model.selectAccounts(account -> account.id() == id).toList();
-                return model.replace(existing, List.of(existing.isEmpty() ? new Account(id, branch, amount, null) : existing.getFirst().withBalance(existing.getFirst().balance() + 1)));
-            });
+            case 0, 1 ->
+                createUpdate(
+                        "balance = balance + 1 WHERE id = $1",
+                        List.of(id),
+                        (_, account) -> account.id() == id,
+                        (_, account) -> account.withBalance(account.balance() + 1));
+            case 2 ->
+                createUpdate(
+                        "branch = $1 WHERE id = $2",
+                        List.of(branch, id),
+                        (_, account) -> account.id() == id,
+                        (_, account) -> new Account(id, branch, account.balance(), account.code()));
+            case 3 ->
+                createUpdate(
+                        "balance = balance - 1 WHERE branch = $1",
+                        List.of(branch),
+                        (_, account) -> account.branch() == branch,
+                        (_, account) -> account.withBalance(account.balance() - 1));
+            case 4 ->
+                createUpdate(
+                        "balance = balance + 2 WHERE balance < $1",
+                        List.of(amount),
+                        (_, account) -> account.balance() < amount,
+                        (_, account) -> account.withBalance(account.balance() + 2));
+            case 5 ->
+                createUpdate(
+                        "id = $1 WHERE id = $2",
+                        List.of(amount, id),
+                        (_, account) -> account.id() == id,
+                        (_, account) -> new Account(amount, account.branch(), account.balance(), account.code()));
+            case 6 ->
+                createUpdate(
+                        "code = balance * 100 + id % 12 WHERE branch = $1",
+                        List.of(branch),
+                        (_, account) -> account.branch() == branch,
+                        (_, account) -> new Account(
+                                account.id(), branch, account.balance(), account.balance() * 100 + account.id() % 12));
+            case 7 ->
+                createUpdate(
+                        "balance = 100 / (balance - $1) WHERE id >= $2",
+                        List.of(amount, id),
+                        (_, account) -> account.id() >= id,
+                        (_, account) -> account.withBalance(divide(100, account.balance() - amount)));
+            case 8 ->
+                createUpdate(
+                        "balance = balance + 3 WHERE branch <= $1 AND NOT EXISTS (SELECT 1 FROM holds h WHERE h.account_id = a.id)",
+                        List.of(branch),
+                        (model, account) -> account.branch() <= branch && !model.holds.containsValue(account.id()),
+                        (_, account) -> account.withBalance(account.balance() + 3));
+            case 9 ->
+                createUpdate(
+                        "balance = (SELECT count(*) FROM accounts WHERE balance > $1) WHERE id = $2",
+                        List.of(amount, id),
+                        (_, account) -> account.id() == id,
+                        (model, account) -> account.withBalance(model.selectAccounts(other -> other.balance() > amount)
+                                .count()));
+            case 10 ->
+                createUpdate(
+                        "balance = balance + 5 WHERE id IN (SELECT id FROM accounts ORDER BY balance, id LIMIT 2)",
+                        List.of(),
+                        (model, account) -> model.accounts.stream()
+                                .sorted(Comparator.comparingLong(Account::balance)
+                                        .thenComparingLong(Account::id))
+                                .limit(2)
+                                .anyMatch(account::equals),
+                        (_, account) -> account.withBalance(account.balance() + 5));
+            case 11 ->
+                new Operation(
+                        "DELETE FROM accounts WHERE balance > $1 RETURNING *", List.of(amount + 5), false, model -> {
+                            List<Account> deleted = model.selectAccounts(account -> account.balance() > amount + 5)
+                                    .toList();
+                            model.replace(deleted, List.of());
+                            return deleted.stream().map(Account::toRow).toList();
+                        });
+            case 12 ->
+                new Operation(
+                        "DELETE FROM holds USING accounts a WHERE a.id = account_id AND a.branch <> $1 RETURNING holds.id",
+                        List.of(branch),
+                        false,
+                        model -> {
+                            List<Long> deleted = model.holds.keySet().stream()
+                                    .filter(holdId -> model.selectAccounts(
+                                                    account -> account.id() == model.holds.get(holdId)
+                                                            && account.branch() != branch)
+                                            .findAny()
+                                            .isPresent())
+                                    .toList();
+                            deleted.forEach(model.holds::remove);
+                            return deleted.stream().map(Row::of).toList();
+                        });
+            case 13 ->
+                new Operation(
+                        "INSERT INTO audit SELECT branch, balance FROM accounts WHERE branch <= $1 RETURNING *",
+                        List.of(branch),
+                        false,
+                        model -> {
+                            List<Row> rows = model.selectAccounts(account -> account.branch() <= branch)
+                                    .map(account -> Row.of(account.branch(), account.balance()))
+                                    .toList();
+                            model.audit.addAll(rows);
+                            return rows;
+                        });
+            default ->
+                new Operation(
+                        "INSERT INTO accounts VALUES ($1, $2, $3) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1 RETURNING *",
+                        List.of(id, branch, amount),
+                        false,
+                        model -> {
+                            List<Account> existing = model.selectAccounts(account -> account.id() == id)
+                                    .toList();
+                            return model.replace(
+                                    existing,
+                                    List.of(
+                                            existing.isEmpty()
+                                                    ? new Account(id, branch, amount, null)
+                                                    : existing.getFirst()
+                                                            .withBalance(existing.getFirst()
+                                                                            .balance()
+                                                                    + 1)));
+                        });
         };
     }
 
-    private static Operation createUpdate(String clauses, List<Long> parameters, BiPredicate<LedgerModel, Account> predicate, BiFunction<LedgerModel, Account, Account> change) {
+    private static Operation createUpdate(
+            String clauses,
+            List<Long> parameters,
+            BiPredicate<LedgerModel, Account> predicate,
+            BiFunction<LedgerModel, Account, Account> change) {
         return new Operation("UPDATE accounts a SET " + clauses + " RETURNING *", parameters, false, model -> {
-            List<Account> matches = model.selectAccounts(account -> predicate.test(model, account)).toList();
-            return model.replace(matches, matches.stream().map(account -> change.apply(model, account)).toList());
+            List<Account> matches = model.selectAccounts(account -> predicate.test(model, account))
+                    .toList();
+            return model.replace(
+                    matches,
+                    matches.stream()
+                            .map(account -> change.apply(model, account))
+                            .toList());
         });
     }
 
-    private Stream<Account> selectAccounts(Predicate<Account> predicate) { return accounts.stream().filter(predicate); }
+    private Stream<Account> selectAccounts(Predicate<Account> predicate) {
+        return accounts.stream().filter(predicate);
+    }
 
     private List<Row> replace(List<Account> oldAccounts, List<Account> newAccounts) {
-        accounts = Stream.concat(selectAccounts(account -> !oldAccounts.contains(account)), newAccounts.stream()).toList();
-        List<Long> codes = accounts.stream().map(Account::code).filter(Objects::nonNull).toList();
-        if (accounts.stream().map(Account::id).distinct().count() < accounts.size() || Set.copyOf(codes).size() < codes.size()) { throw new SqlException(SqlState.UNIQUE_VIOLATION, "accounts"); }
+        accounts = Stream.concat(selectAccounts(account -> !oldAccounts.contains(account)), newAccounts.stream())
+                .toList();
+        List<Long> codes =
+                accounts.stream().map(Account::code).filter(Objects::nonNull).toList();
+        if (accounts.stream().map(Account::id).distinct().count() < accounts.size()
+                || Set.copyOf(codes).size() < codes.size()) {
+            throw new SqlException(SqlState.UNIQUE_VIOLATION, "accounts");
+        }
         return newAccounts.stream().map(Account::toRow).toList();
     }
 
     private static long divide(long dividend, long divisor) {
-        if (divisor == 0) { throw new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero"); }
+        if (divisor == 0) {
+            throw new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
+        }
         return dividend / divisor;
     }
 }

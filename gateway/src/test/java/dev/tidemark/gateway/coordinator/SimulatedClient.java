@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.Outcome;
@@ -12,6 +13,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.parser.StatementParser;
@@ -26,7 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
+
 /** One session on its own real coordinator. It sends random transactions and records what it is told. */
 final class SimulatedClient {
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
@@ -41,9 +43,14 @@ final class SimulatedClient {
     private final ClusterCoordinator coordinator;
     private final SimulatedHistory history;
     private long transactionCount;
-private int sessionNumber;
+    private int sessionNumber;
 
-    SimulatedClient(String name, SimulatedPlatform platform, SimulatedCluster cluster, RequestLimits limits, SimulatedHistory history) {
+    SimulatedClient(
+            String name,
+            SimulatedPlatform platform,
+            SimulatedCluster cluster,
+            RequestLimits limits,
+            SimulatedHistory history) {
         this.name = name;
         this.platform = platform;
         this.history = history;
@@ -52,28 +59,42 @@ private int sessionNumber;
     }
 
     void executeDdl(String sql) {
-        Action action = PLANNER.plan(StatementParser.parse(sql).getFirst(), coordinator.refreshCatalog(new Cancellation()), List.of()).action();
+        Action action = PLANNER.plan(
+                        StatementParser.parse(sql).getFirst(),
+                        coordinator.refreshCatalog(new Cancellation()),
+                        List.of())
+                .action();
         for (DdlStep step : ((Action.Ddl) action).steps()) {
             CommitReport report = null;
             while (report == null) {
-                Catalog newCatalog = step.apply(coordinator.refreshCatalog(new Cancellation()), StatementContext.EMPTY).catalog();
-                report = coordinator.changeCatalog(newCatalog, null, new TransactionId.Session(name, ++transactionCount), new Cancellation());
+                Catalog newCatalog = step.apply(coordinator.refreshCatalog(new Cancellation()), StatementContext.EMPTY)
+                        .catalog();
+                report = coordinator.changeCatalog(
+                        newCatalog, null, new TransactionId.Session(name, ++transactionCount), new Cancellation());
             }
             history.recordCommit(report.timestamps().getFirst(), List.of(), List.of());
         }
     }
 
-    void connect() { coordinator.refreshCatalog(new Cancellation()); }
+    void connect() {
+        coordinator.refreshCatalog(new Cancellation());
+    }
 
     /** Runs one random transaction, and returns the error that ended it without a data-dependent cause, if any. */
     SqlError runTransaction(boolean mayCancel) {
         Cancellation cancellation = new Cancellation();
-        if (mayCancel && platform.drawChance(0.1)) { platform.schedule(random.nextLong(10_000_000), () -> cancellation.cancel(SqlError.of(SqlState.QUERY_CANCELED, "cancelled"))); }
+        if (mayCancel && platform.drawChance(0.1)) {
+            platform.schedule(
+                    random.nextLong(10_000_000),
+                    () -> cancellation.cancel(SqlError.of(SqlState.QUERY_CANCELED, "cancelled")));
+        }
         long startTimestamp = history.getLatestTimestamp();
         boolean isExplicit = platform.drawChance(0.15);
         List<Operation> operations = new ArrayList<>();
         try (Transaction transaction = coordinator.begin(OPTIONS)) {
-            if (isExplicit && !runInteractiveStatements(transaction, operations, cancellation)) { return null; }
+            if (isExplicit && !runInteractiveStatements(transaction, operations, cancellation)) {
+                return null;
+            }
             List<Step> steps = isExplicit ? List.of() : drawSteps(operations, mayCancel);
             return commit(transaction, operations, steps, startTimestamp, cancellation);
         } catch (SqlException e) {
@@ -86,7 +107,8 @@ private int sessionNumber;
      * Runs queries and blind writes one by one, and returns whether any write remains to commit. The queries become
      * operations whose results must still hold at the commit.
      */
-    private boolean runInteractiveStatements(Transaction transaction, List<Operation> operations, Cancellation cancellation) {
+    private boolean runInteractiveStatements(
+            Transaction transaction, List<Operation> operations, Cancellation cancellation) {
         long startTimestamp = history.getLatestTimestamp();
         int writeCount = 0;
         for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--) {
@@ -95,14 +117,18 @@ private int sessionNumber;
                 List<Row> rows = collectRows(transaction.query(createStatement(query), cancellation));
                 assertThat(transaction.getReadTimestamp()).isGreaterThanOrEqualTo(startTimestamp);
                 operations.add(createValidation(query, rows));
-                if (writeCount == 0) { history.recordRead(transaction.getReadTimestamp(), List.of(query), List.of(rows)); }
+                if (writeCount == 0) {
+                    history.recordRead(transaction.getReadTimestamp(), List.of(query), List.of(rows));
+                }
                 continue;
             }
             Operation write = LedgerModel.drawBlindWrite(random);
             try {
                 transaction.buffer(createStatement(write), cancellation).rows().close();
             } catch (SqlException e) {
-                if (e.getState() != SqlState.UNIQUE_VIOLATION) { throw e; }
+                if (e.getState() != SqlState.UNIQUE_VIOLATION) {
+                    throw e;
+                }
                 continue;
             }
             if (platform.drawChance(0.2)) {
@@ -117,7 +143,9 @@ private int sessionNumber;
 
     private static Operation createValidation(Operation query, List<Row> rows) {
         return new Operation(query.sql(), query.parameters(), false, model -> {
-            assertThat(query.action().apply(model)).as("validated read %s", query).containsExactlyInAnyOrderElementsOf(rows);
+            assertThat(query.action().apply(model))
+                    .as("validated read %s", query)
+                    .containsExactlyInAnyOrderElementsOf(rows);
             return rows;
         });
     }
@@ -128,38 +156,66 @@ private int sessionNumber;
         boolean isAtomic = random.nextBoolean();
         for (int index = 0; index < count; index++) {
             boolean isQuery = isAtomic && platform.drawChance(0.1);
-            operations.add(isQuery ? LedgerModel.drawQuery(random) : platform.drawChance(0.25) ? LedgerModel.drawBlindWrite(random) : LedgerModel.drawReadDependentWrite(random));
+            operations.add(
+                    isQuery
+                            ? LedgerModel.drawQuery(random)
+                            : platform.drawChance(0.25)
+                                    ? LedgerModel.drawBlindWrite(random)
+                                    : LedgerModel.drawReadDependentWrite(random));
         }
         List<Step> steps = new ArrayList<>();
         for (int index = 0; index < count; index++) {
-            boolean isCommitPoint = index == count - 1 || (!isAtomic && !operations.get(index).isBlind());
-            boolean endsTransaction = isCommitPoint || (!isAtomic && !operations.get(index + 1).isBlind());
-            steps.add(new Step(createStatement(operations.get(index)), endsTransaction ? createId(needsRequestIds && random.nextBoolean()) : null, isCommitPoint));
+            boolean isCommitPoint =
+                    index == count - 1 || (!isAtomic && !operations.get(index).isBlind());
+            boolean endsTransaction =
+                    isCommitPoint || (!isAtomic && !operations.get(index + 1).isBlind());
+            steps.add(new Step(
+                    createStatement(operations.get(index)),
+                    endsTransaction ? createId(needsRequestIds && random.nextBoolean()) : null,
+                    isCommitPoint));
         }
         return steps;
     }
 
-    private SqlError commit(Transaction transaction, List<Operation> operations, List<Step> steps, long startTimestamp, Cancellation cancellation) {
-        TransactionId lastId = steps.isEmpty() ? createId(false) : steps.getLast().transactionId();
+    private SqlError commit(
+            Transaction transaction,
+            List<Operation> operations,
+            List<Step> steps,
+            long startTimestamp,
+            Cancellation cancellation) {
+        TransactionId lastId =
+                steps.isEmpty() ? createId(false) : steps.getLast().transactionId();
         CommitReport report;
         try {
             report = transaction.commit(steps, lastId, cancellation);
         } catch (SqlException e) {
             report = new CommitReport(List.of(), 0, List.of(), e.getError(), 0, null);
         }
-        List<List<Row>> results = report.results().stream().map(SimulatedClient::collectRows).toList();
+        List<List<Row>> results =
+                report.results().stream().map(SimulatedClient::collectRows).toList();
         SqlError error = report.error();
         boolean isUnknown = error != null && error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
         int startIndex = 0;
         int transactionIndex = 0;
         for (int index = 0; index < operations.size(); index++) {
-            TransactionId id = index == operations.size() - 1 ? lastId : steps.isEmpty() ? null : steps.get(index).transactionId();
-            if (id == null) { continue; }
+            TransactionId id = index == operations.size() - 1
+                    ? lastId
+                    : steps.isEmpty() ? null : steps.get(index).transactionId();
+            if (id == null) {
+                continue;
+            }
             boolean isAcknowledged = transactionIndex < report.timestamps().size();
-            Long timestamp = isAcknowledged ? report.timestamps().get(transactionIndex++) : isUnknown ? findCommitTimestamp(id) : null;
-            if (timestamp == null) { break; }
+            Long timestamp = isAcknowledged
+                    ? report.timestamps().get(transactionIndex++)
+                    : isUnknown ? findCommitTimestamp(id) : null;
+            if (timestamp == null) {
+                break;
+            }
             assertThat(timestamp).as("commit timestamp").isGreaterThan(startTimestamp);
-            history.recordCommit(timestamp, operations.subList(startIndex, index + 1), isAcknowledged && !steps.isEmpty() ? results.subList(startIndex, index + 1) : null);
+            history.recordCommit(
+                    timestamp,
+                    operations.subList(startIndex, index + 1),
+                    isAcknowledged && !steps.isEmpty() ? results.subList(startIndex, index + 1) : null);
             startIndex = index + 1;
         }
         if (error == null) {
@@ -167,23 +223,38 @@ private int sessionNumber;
             resubmitIfNamed(steps, report, results);
         } else if (report.errorTimestamp() > 0) {
             assertThat(report.errorTimestamp()).as("error timestamp").isGreaterThanOrEqualTo(startTimestamp);
-            history.recordFailure(report.errorTimestamp(), steps.isEmpty() ? operations.stream().filter(Operation::isBlind).toList() : operations.subList(startIndex, results.size() + 1), error.state());
+            history.recordFailure(
+                    report.errorTimestamp(),
+                    steps.isEmpty()
+                            ? operations.stream().filter(Operation::isBlind).toList()
+                            : operations.subList(startIndex, results.size() + 1),
+                    error.state());
             return null;
         } else {
-            assertThat(error.state()).as(error.message()).isIn(SqlState.QUERY_CANCELED, SqlState.SERIALIZATION_FAILURE, SqlState.STATEMENT_COMPLETION_UNKNOWN);
+            assertThat(error.state())
+                    .as(error.message())
+                    .isIn(
+                            SqlState.QUERY_CANCELED,
+                            SqlState.SERIALIZATION_FAILURE,
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN);
         }
         return error;
     }
 
     private void resubmitIfNamed(List<Step> steps, CommitReport first, List<List<Row>> firstResults) {
-        if (steps.size() == 1 && steps.getFirst().transactionId() instanceof TransactionId.Request id && first.statistics().stagedChunkCount() == 0) {
+        if (steps.size() == 1
+                && steps.getFirst().transactionId() instanceof TransactionId.Request id
+                && first.statistics().stagedChunkCount() == 0) {
             try (Transaction transaction = coordinator.begin(OPTIONS)) {
                 CommitReport second = transaction.commit(steps, id, new Cancellation());
                 if (second.error() == null) {
                     assertThat(second.timestamps()).isEqualTo(first.timestamps());
-                    assertThat(collectRows(second.results().getFirst())).containsExactlyInAnyOrderElementsOf(firstResults.getFirst());
+                    assertThat(collectRows(second.results().getFirst()))
+                            .containsExactlyInAnyOrderElementsOf(firstResults.getFirst());
                 } else {
-                    assertThat(second.error().message()).contains("is already committed at timestamp " + first.timestamps().getFirst());
+                    assertThat(second.error().message())
+                            .contains("is already committed at timestamp "
+                                    + first.timestamps().getFirst());
                 }
             }
         }
@@ -192,30 +263,49 @@ private int sessionNumber;
     /** Looks up an outcome. Fencing a session ends it, so this client continues under a new session id. */
     private Long findCommitTimestamp(TransactionId id) {
         Stream<Outcome> outcomes = switch (id) {
-            case TransactionId.Request request -> Stream.of(coordinator.lookUpOutcome(request.text(), new Cancellation()));
-            case TransactionId.Session session -> coordinator.listSessionOutcomes(session.sessionId(), true, new Cancellation()).stream();
+            case TransactionId.Request request ->
+                Stream.of(coordinator.lookUpOutcome(request.text(), new Cancellation()));
+            case TransactionId.Session session ->
+                coordinator.listSessionOutcomes(session.sessionId(), true, new Cancellation()).stream();
         };
         sessionNumber++;
-        return outcomes.filter(outcome -> outcome.id().equals(id) && outcome.committed()).map(Outcome::timestamp).findAny().orElse(null);
+        return outcomes.filter(outcome -> outcome.id().equals(id) && outcome.committed())
+                .map(Outcome::timestamp)
+                .findAny()
+                .orElse(null);
     }
 
     private TransactionId createId(boolean isRequestId) {
         transactionCount++;
-        return isRequestId ? new TransactionId.Request(name + "-" + transactionCount) : new TransactionId.Session(name + "/" + sessionNumber, transactionCount);
+        return isRequestId
+                ? new TransactionId.Request(name + "-" + transactionCount)
+                : new TransactionId.Session(name + "/" + sessionNumber, transactionCount);
     }
 
     private Statement createStatement(Operation operation) {
-        StatementContext context = new StatementContext(Row.of(operation.parameters().toArray()), 0, random.nextLong(), Map.of());
-        return new Statement(catalog -> PLANS.computeIfAbsent(operation.sql(), sql -> {
-            Action action = PLANNER.plan(StatementParser.parse(sql).getFirst(), catalog, Collections.nCopies(operation.parameters().size(), SqlType.INT8)).action();
-            return ExecutablePlan.compile(action instanceof Action.Write write ? write.plan() : ((Action.Query) action).plan(), catalog);
-        }), context, null);
+        StatementContext context =
+                new StatementContext(Row.of(operation.parameters().toArray()), 0, random.nextLong(), Map.of());
+        return new Statement(
+                catalog -> PLANS.computeIfAbsent(operation.sql(), sql -> {
+                    Action action = PLANNER.plan(
+                                    StatementParser.parse(sql).getFirst(),
+                                    catalog,
+                                    Collections.nCopies(operation.parameters().size(), SqlType.INT8))
+                            .action();
+                    return ExecutablePlan.compile(
+                            action instanceof Action.Write write ? write.plan() : ((Action.Query) action).plan(),
+                            catalog);
+                }),
+                context,
+                null);
     }
 
     /** Returns the rows of {@code result}, or a row that no replay yields if they disagree with its row count. */
     private static List<Row> collectRows(StatementResult result) {
         List<Row> rows = collectRows(result.rows());
-        return rows.size() == result.rowCount() ? rows : List.of(Row.of("row count " + result.rowCount() + " with rows " + rows));
+        return rows.size() == result.rowCount()
+                ? rows
+                : List.of(Row.of("row count " + result.rowCount() + " with rows " + rows));
     }
 
     private static List<Row> collectRows(UpdateCursor cursor) {

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
@@ -18,6 +19,7 @@ import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import dev.tidemark.transport.TransportException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+
 /**
  * The real sequencer over a simulated log, workers and network. While faults are on, messages are delayed, lost or
  * delivered after their sender has given up, leaders change with entries in flight, and the wall clock freezes and jumps.
@@ -54,48 +56,76 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         this.platform = platform;
         this.maxTailBytes = maxTailBytes;
         Map<Integer, Topology.Node> nodes = new TreeMap<>();
-        List.of(1, 2).forEach(id -> nodes.put(id, new Topology.Node(id, new NodeAddress("worker", id), Set.of(Topology.Role.WORKER))));
-        state = ClusterState.INITIAL.apply(new ControlRecord.TopologyChanged(new Topology(1, nodes, Collections.nCopies(PARTITION_COUNT, List.of(1, 2)))));
+        List.of(1, 2)
+                .forEach(id -> nodes.put(
+                        id, new Topology.Node(id, new NodeAddress("worker", id), Set.of(Topology.Role.WORKER))));
+        state = ClusterState.INITIAL.apply(new ControlRecord.TopologyChanged(
+                new Topology(1, nodes, Collections.nCopies(PARTITION_COUNT, List.of(1, 2)))));
         sequencer = new Sequencer(state, 0, maxTailBytes, this, metrics);
         tick();
     }
 
-    void setFaultProbability(double probability) { faultProbability = probability; }
+    void setFaultProbability(double probability) {
+        faultProbability = probability;
+    }
 
-    SimulatedStore getStore() { return store; }
+    SimulatedStore getStore() {
+        return store;
+    }
 
-    ClusterState getState() { return state; }
+    ClusterState getState() {
+        return state;
+    }
 
-    SequencerMetrics getMetrics() { return metrics; }
+    SequencerMetrics getMetrics() {
+        return metrics;
+    }
 
     /** Returns a hash of all committed entries. */
-    long getLogDigest() { return logDigest; }
+    long getLogDigest() {
+        return logDigest;
+    }
 
     @Override
-    public long getWallMicros() { return wallOffsetMicros + (wallClockFrozen ? 0 : getMonotonicMicros()); }
+    public long getWallMicros() {
+        return wallOffsetMicros + (wallClockFrozen ? 0 : getMonotonicMicros());
+    }
 
     @Override
-    public long getMonotonicMicros() { return platform.getNanos() / 1000; }
+    public long getMonotonicMicros() {
+        return platform.getNanos() / 1000;
+    }
 
     @Override
     public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
         return deliver(endpoint, request, message -> switch (message) {
             case SequencerRequest submission -> submit(submission);
-            case SequencerProtocol.StateRequest _ -> CompletableFuture.completedFuture(new SequencerProtocol.StateResponse(state.lastTimestamp(), state.catalog(), state.topology(), 0));
+            case SequencerProtocol.StateRequest _ ->
+                CompletableFuture.completedFuture(new SequencerProtocol.StateResponse(
+                        state.lastTimestamp(), state.catalog(), state.topology(), 0));
             default -> throw new AssertionError(message);
         });
     }
 
     @Override
-    public <Q, R> CompletableFuture<R> call(NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
-        return deliver(endpoint, request, message -> CompletableFuture.completedFuture(drawFault() ? new WorkerProtocol.Unavailable("recovering") : serveWorkerRequest(message)));
+    public <Q, R> CompletableFuture<R> call(
+            NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        return deliver(
+                endpoint,
+                request,
+                message -> CompletableFuture.completedFuture(
+                        drawFault() ? new WorkerProtocol.Unavailable("recovering") : serveWorkerRequest(message)));
     }
 
     @Override
-    public NodeAddress getLocalAddress() { return new NodeAddress("gateway", 0); }
+    public NodeAddress getLocalAddress() {
+        return new NodeAddress("gateway", 0);
+    }
 
     @Override
-    public <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler) { throw new AssertionError("a coordinator serves no calls"); }
+    public <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler) {
+        throw new AssertionError("a coordinator serves no calls");
+    }
 
     private WorkerProtocol.Rows serveWorkerRequest(Object message) {
         if (message instanceof WorkerProtocol.ReadRequest read) {
@@ -107,7 +137,8 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     /** Passes both messages through their codecs, and suspends the caller until the call has ended. */
     @SuppressWarnings("unchecked")
-    private <Q, R> CompletableFuture<R> deliver(Endpoint<Q, R> endpoint, Q request, Function<Object, CompletableFuture<?>> handler) {
+    private <Q, R> CompletableFuture<R> deliver(
+            Endpoint<Q, R> endpoint, Q request, Function<Object, CompletableFuture<?>> handler) {
         CompletableFuture<R> result = new CompletableFuture<>();
         Q message = endpoint.requestCodec().decode(endpoint.requestCodec().encode(request));
         long delayNanos = platform.drawDelayNanos(NETWORK_DELAY_NANOS);
@@ -115,13 +146,21 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             platform.schedule(delayNanos, () -> result.completeExceptionally(new TransportException("timeout", true)));
             delayNanos = platform.drawDelayNanos(30 * NETWORK_DELAY_NANOS);
         }
-        platform.schedule(delayNanos, () -> handler.apply(message).whenComplete((response, failure) -> platform.schedule(platform.drawDelayNanos(NETWORK_DELAY_NANOS), () -> {
-            if (failure != null || drawFault()) {
-                result.completeExceptionally(failure != null ? failure : new TransportException("connection lost", true));
-            } else {
-                result.complete(endpoint.responseCodec().decode(endpoint.responseCodec().encode((R) response)));
-            }
-        })));
+        platform.schedule(
+                delayNanos,
+                () -> handler.apply(message)
+                        .whenComplete((response, failure) ->
+                                platform.schedule(platform.drawDelayNanos(NETWORK_DELAY_NANOS), () -> {
+                                    if (failure != null || drawFault()) {
+                                        result.completeExceptionally(
+                                                failure != null
+                                                        ? failure
+                                                        : new TransportException("connection lost", true));
+                                    } else {
+                                        result.complete(endpoint.responseCodec()
+                                                .decode(endpoint.responseCodec().encode((R) response)));
+                                    }
+                                })));
         return platform.suspendUntil(result);
     }
 
@@ -133,7 +172,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     }
 
     private void tick() {
-        if (drawFault()) { changeLeader(); }
+        if (drawFault()) {
+            changeLeader();
+        }
         if (drawFault()) {
             wallClockFrozen = platform.drawChance(0.3);
             wallOffsetMicros += platform.getRandom().nextLong(-1_000_000, 1_000_000);
@@ -146,7 +187,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private void appendBatches() {
         while (batchesInFlight.size() < 2) {
             Batch batch = sequencer.pollBatch();
-            if (batch == null) { return; }
+            if (batch == null) {
+                return;
+            }
             batchesInFlight.add(batch);
             Sequencer proposer = sequencer;
             platform.schedule(platform.drawDelayNanos(REPLICATION_DELAY_NANOS), () -> {
@@ -164,10 +207,14 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private void changeLeader() {
         int survivingCount = platform.getRandom().nextInt(batchesInFlight.size() + 1);
         for (Batch batch = batchesInFlight.poll(); batch != null; batch = batchesInFlight.poll()) {
-            if (survivingCount-- > 0) { commit(batch.entry()); }
+            if (survivingCount-- > 0) {
+                commit(batch.entry());
+            }
             batch.complete(new AppendResult.Indeterminate());
         }
-        sequencer.abandon().forEach(recipient -> recipient.completeExceptionally(new TransportException("not the leader", false)));
+        sequencer
+                .abandon()
+                .forEach(recipient -> recipient.completeExceptionally(new TransportException("not the leader", false)));
         state = ClusterState.decode(state.encode());
         sequencer = new Sequencer(state, 0, maxTailBytes, this, metrics);
     }
@@ -178,5 +225,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         logDigest = 31 * logDigest + entry.sections().hashCode();
     }
 
-    private boolean drawFault() { return platform.drawChance(faultProbability); }
+    private boolean drawFault() {
+        return platform.drawChance(faultProbability);
+    }
 }

@@ -2,14 +2,16 @@ package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
+
 /** What the clients of a simulation were told, checked against a serial replay in timestamp order. */
 final class SimulatedHistory {
     private final List<Observation> observations = new ArrayList<>();
@@ -20,9 +22,13 @@ final class SimulatedHistory {
     private record Observation(long timestamp, boolean isCommit, Consumer<LedgerModel> check) {}
 
     /** Returns the latest timestamp that any client has been told. Whatever starts now must be ordered after it. */
-    long getLatestTimestamp() { return latestTimestamp; }
+    long getLatestTimestamp() {
+        return latestTimestamp;
+    }
 
-    int getCommitCount() { return commitCount; }
+    int getCommitCount() {
+        return commitCount;
+    }
 
     /** Records a commit. {@code results} has the rows of each operation, or null where the client did not learn them. */
     void recordCommit(long timestamp, List<Operation> operations, List<List<Row>> results) {
@@ -31,18 +37,29 @@ final class SimulatedHistory {
     }
 
     /** Records that {@code operations} had {@code results} at {@code timestamp} and were rolled back. */
-    void recordRead(long timestamp, List<Operation> operations, List<List<Row>> results) { add(timestamp, false, model -> replay(model.copy(), timestamp, operations, results)); }
+    void recordRead(long timestamp, List<Operation> operations, List<List<Row>> results) {
+        add(timestamp, false, model -> replay(model.copy(), timestamp, operations, results));
+    }
 
     /** Records that the last of {@code operations} failed with {@code state} at {@code timestamp}. */
     void recordFailure(long timestamp, List<Operation> operations, SqlState state) {
-        add(timestamp, false, model -> assertThatThrownBy(() -> replay(model.copy(), timestamp, operations, null)).as("%s at %s", operations, timestamp)
-                .isInstanceOfSatisfying(SqlException.class, error -> assertThat(error.getState()).isEqualTo(state)));
+        add(
+                timestamp,
+                false,
+                model -> assertThatThrownBy(() -> replay(model.copy(), timestamp, operations, null))
+                        .as("%s at %s", operations, timestamp)
+                        .isInstanceOfSatisfying(
+                                SqlException.class,
+                                error -> assertThat(error.getState()).isEqualTo(state)));
     }
 
     /** Checks every observation and returns the final state. */
     LedgerModel verify() {
         LedgerModel model = new LedgerModel();
-        observations.stream().sorted(Comparator.comparingLong(Observation::timestamp).thenComparing(observation -> !observation.isCommit())).forEach(observation -> observation.check().accept(model));
+        observations.stream()
+                .sorted(Comparator.comparingLong(Observation::timestamp)
+                        .thenComparing(observation -> !observation.isCommit()))
+                .forEach(observation -> observation.check().accept(model));
         return model;
     }
 
@@ -55,7 +72,9 @@ final class SimulatedHistory {
         for (int index = 0; index < operations.size(); index++) {
             List<Row> expectedRows = operations.get(index).action().apply(model);
             if (results != null && results.get(index) != null) {
-                assertThat(results.get(index)).as("%s at %s", operations.get(index), timestamp).containsExactlyInAnyOrderElementsOf(expectedRows);
+                assertThat(results.get(index))
+                        .as("%s at %s", operations.get(index), timestamp)
+                        .containsExactlyInAnyOrderElementsOf(expectedRows);
             }
         }
     }

@@ -10,13 +10,15 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+
 /**
  * A seeded event loop in simulated time. Actors are threads that run blocking code, but only one of them or the loop runs
  * at any moment, so a seed determines the whole execution.
  */
 final class SimulatedPlatform implements Platform {
     private final SplittableRandom random;
-    private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
     private final Semaphore loopTurn = new Semaphore(0);
     private final Set<Thread> actors = new HashSet<>();
     private Semaphore actorTurn = new Semaphore(0);
@@ -26,16 +28,26 @@ final class SimulatedPlatform implements Platform {
 
     private record Event(long nanos, long sequence, Runnable action) {}
 
-    SimulatedPlatform(long seed) { random = new SplittableRandom(seed); }
+    SimulatedPlatform(long seed) {
+        random = new SplittableRandom(seed);
+    }
 
-    SplittableRandom getRandom() { return random; }
+    SplittableRandom getRandom() {
+        return random;
+    }
 
-    boolean drawChance(double probability) { return random.nextDouble() < probability; }
+    boolean drawChance(double probability) {
+        return random.nextDouble() < probability;
+    }
 
     /** Returns a delay that is usually below {@code typicalNanos} and sometimes 30 times as long. */
-    long drawDelayNanos(long typicalNanos) { return random.nextLong(typicalNanos) * (drawChance(0.03) ? 30 : 1); }
+    long drawDelayNanos(long typicalNanos) {
+        return random.nextLong(typicalNanos) * (drawChance(0.03) ? 30 : 1);
+    }
 
-    void schedule(long delayNanos, Runnable action) { events.add(new Event(nanos + delayNanos, eventCount++, action)); }
+    void schedule(long delayNanos, Runnable action) {
+        events.add(new Event(nanos + delayNanos, eventCount++, action));
+    }
 
     /** Runs events until every actor has finished. Fails if that takes longer than {@code timeoutNanos} of simulated time. */
     void runUntilIdle(long timeoutNanos) {
@@ -45,8 +57,12 @@ final class SimulatedPlatform implements Platform {
                 Event event = events.remove();
                 nanos = event.nanos();
                 event.action().run();
-                if (actorFailure != null) { throw new AssertionError("an actor failed", actorFailure); }
-                if (nanos > deadlineNanos) { throw new AssertionError(actors.size() + " actors made no progress"); }
+                if (actorFailure != null) {
+                    throw new AssertionError("an actor failed", actorFailure);
+                }
+                if (nanos > deadlineNanos) {
+                    throw new AssertionError(actors.size() + " actors made no progress");
+                }
             }
         } finally {
             List.copyOf(actors).forEach(Thread::interrupt);
@@ -63,7 +79,9 @@ final class SimulatedPlatform implements Platform {
     }
 
     @Override
-    public long getNanos() { return nanos; }
+    public long getNanos() {
+        return nanos;
+    }
 
     @Override
     public void sleep(long delayNanos, Cancellation cancellation) {
@@ -74,7 +92,9 @@ final class SimulatedPlatform implements Platform {
     }
 
     @Override
-    public long generateRandom() { return random.nextLong(); }
+    public long generateRandom() {
+        return random.nextLong();
+    }
 
     @Override
     public void runInBackground(Runnable task) {

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
@@ -8,6 +9,7 @@ import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
@@ -25,7 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
+
 /** A plain multi-version copy of the tables that checks the invariants of every entry as it applies it. */
 final class SimulatedStore {
     private final int partitionCount;
@@ -34,16 +36,24 @@ final class SimulatedStore {
     private Catalog catalog = Catalog.INITIAL;
     private long lastTimestamp;
 
-    SimulatedStore(int partitionCount) { this.partitionCount = partitionCount; }
+    SimulatedStore(int partitionCount) {
+        this.partitionCount = partitionCount;
+    }
 
-    long getLastTimestamp() { return lastTimestamp; }
+    long getLastTimestamp() {
+        return lastTimestamp;
+    }
 
     void apply(LogEntry entry) {
         assertThat(entry.previousTimestamp()).isEqualTo(lastTimestamp).isLessThan(entry.lastTimestamp());
-        for (LogEntry.Section section : entry.sections()) { LogFormat.decodeSection(section.data()).forEach(record -> applyRecord(entry, section.partition(), record)); }
+        for (LogEntry.Section section : entry.sections()) {
+            LogFormat.decodeSection(section.data()).forEach(record -> applyRecord(entry, section.partition(), record));
+        }
         for (ControlRecord record : LogFormat.decodeControl(entry.control())) {
             if (record instanceof ControlRecord.StageCommitted(long stageId)) {
-                stages.getOrDefault(stageId, Map.of()).forEach((tableId, rows) -> commitStaged(catalog.getTable(tableId), rows, entry.lastTimestamp()));
+                stages.getOrDefault(stageId, Map.of())
+                        .forEach((tableId, rows) ->
+                                commitStaged(catalog.getTable(tableId), rows, entry.lastTimestamp()));
             } else if (record instanceof ControlRecord.CatalogChanged(Catalog newCatalog)) {
                 catalog = newCatalog;
             }
@@ -52,7 +62,9 @@ final class SimulatedStore {
     }
 
     List<Row> listRows(int tableId, long timestamp) {
-        return getTable(tableId).values().stream().flatMap(versions -> findRow(versions, timestamp).stream()).toList();
+        return getTable(tableId).values().stream()
+                .flatMap(versions -> findRow(versions, timestamp).stream())
+                .toList();
     }
 
     /** Answers with at most {@code pageSize} updates per partition. A token is the number of updates already sent. */
@@ -61,10 +73,15 @@ final class SimulatedStore {
         List<PartitionCursor> unfinished = new ArrayList<>();
         for (PartitionCursor cursor : request.partitions()) {
             List<Update> updates = select(request, cursor.partition());
-            int startIndex = cursor.token().getLength() == 0 ? 0 : Codec.of(Integer.class).decode(cursor.token().getArray());
+            int startIndex = cursor.token().getLength() == 0
+                    ? 0
+                    : Codec.of(Integer.class).decode(cursor.token().getArray());
             int endIndex = Math.min(updates.size(), startIndex + pageSize);
             page.addAll(updates.subList(startIndex, endIndex));
-            if (endIndex < updates.size()) { unfinished.add(new PartitionCursor(cursor.partition(), Bytes.wrap(Codec.of(Integer.class).encode(endIndex)))); }
+            if (endIndex < updates.size()) {
+                unfinished.add(new PartitionCursor(
+                        cursor.partition(), Bytes.wrap(Codec.of(Integer.class).encode(endIndex))));
+            }
         }
         return new WorkerProtocol.Rows(page, List.of(), unfinished, page.size());
     }
@@ -78,7 +95,11 @@ final class SimulatedStore {
         List<Update> duplicates = new ArrayList<>();
         staged.forEach((row, diff) -> {
             Bytes key = table.encodePrimaryKey(row);
-            if (diff > 0 && keyCounts.getCount(key) > 1 && Topology.getPartition(key, partitionCount) == request.partition()) { duplicates.add(new Update(row, 1)); }
+            if (diff > 0
+                    && keyCounts.getCount(key) > 1
+                    && Topology.getPartition(key, partitionCount) == request.partition()) {
+                duplicates.add(new Update(row, 1));
+            }
         });
         return new WorkerProtocol.Rows(duplicates.stream().limit(1).toList(), List.of(), List.of(), 0);
     }
@@ -88,9 +109,13 @@ final class SimulatedStore {
         List<Update> updates = new ArrayList<>();
         getTable(request.spec().tableId()).forEach((key, versions) -> {
             if (Topology.getPartition(key, partitionCount) == partition) {
-                Row oldRow = request.afterTimestamp() == null ? null : findRow(versions, request.afterTimestamp()).orElse(null);
+                Row oldRow = request.afterTimestamp() == null
+                        ? null
+                        : findRow(versions, request.afterTimestamp()).orElse(null);
                 Row newRow = findRow(versions, request.timestamp()).orElse(null);
-                if (!Objects.equals(oldRow, newRow)) { Updates.addMatches(new RowChange(key, oldRow, newRow), selector::matches, updates); }
+                if (!Objects.equals(oldRow, newRow)) {
+                    Updates.addMatches(new RowChange(key, oldRow, newRow), selector::matches, updates);
+                }
             }
         });
         return Updates.accumulate(request.spec(), updates);
@@ -98,11 +123,13 @@ final class SimulatedStore {
 
     private void applyRecord(LogEntry entry, int partition, PartitionRecord record) {
         switch (record) {
-            case PartitionRecord.Chunk chunk -> LogFormat.readUpdates(chunk.updates(), getStagedRows(chunk.stageId(), chunk.tableId())::add);
+            case PartitionRecord.Chunk chunk ->
+                LogFormat.readUpdates(chunk.updates(), getStagedRows(chunk.stageId(), chunk.tableId())::add);
             case PartitionRecord.Changes changes -> {
                 assertThat(changes.timestamp()).isBetween(entry.previousTimestamp() + 1, entry.lastTimestamp());
                 for (RowChange change : changes.changes()) {
-                    assertThat(Topology.getPartition(change.key(), partitionCount)).isEqualTo(partition);
+                    assertThat(Topology.getPartition(change.key(), partitionCount))
+                            .isEqualTo(partition);
                     applyChange(changes.tableId(), change, changes.timestamp());
                 }
             }
@@ -114,21 +141,34 @@ final class SimulatedStore {
         Map<Bytes, Row> newRows = new HashMap<>();
         rows.forEach((row, diff) -> {
             assertThat(Math.abs(diff)).as("staged multiplicity of %s", row).isEqualTo(1);
-            assertThat((diff < 0 ? oldRows : newRows).put(table.encodePrimaryKey(row), row)).as("second staged row with the key of %s", row).isNull();
+            assertThat((diff < 0 ? oldRows : newRows).put(table.encodePrimaryKey(row), row))
+                    .as("second staged row with the key of %s", row)
+                    .isNull();
         });
-        Stream.concat(oldRows.keySet().stream(), newRows.keySet().stream()).distinct().forEach(key -> applyChange(table.id(), new RowChange(key, oldRows.get(key), newRows.get(key)), timestamp));
+        Stream.concat(oldRows.keySet().stream(), newRows.keySet().stream())
+                .distinct()
+                .forEach(key ->
+                        applyChange(table.id(), new RowChange(key, oldRows.get(key), newRows.get(key)), timestamp));
     }
 
     private void applyChange(int tableId, RowChange change, long timestamp) {
         TreeMap<Long, Optional<Row>> versions = getTable(tableId).computeIfAbsent(change.key(), _ -> new TreeMap<>());
-        assertThat(versions.ceilingKey(timestamp)).as("later version of key %s", change.key()).isNull();
-        assertThat(change.oldRow()).as("retracted row of table %s", tableId).isEqualTo(findRow(versions, timestamp).orElse(null));
+        assertThat(versions.ceilingKey(timestamp))
+                .as("later version of key %s", change.key())
+                .isNull();
+        assertThat(change.oldRow())
+                .as("retracted row of table %s", tableId)
+                .isEqualTo(findRow(versions, timestamp).orElse(null));
         versions.put(timestamp, Optional.ofNullable(change.newRow()));
     }
 
-    private Multiset<Row> getStagedRows(long stageId, int tableId) { return stages.computeIfAbsent(stageId, _ -> new TreeMap<>()).computeIfAbsent(tableId, _ -> new Multiset<>()); }
+    private Multiset<Row> getStagedRows(long stageId, int tableId) {
+        return stages.computeIfAbsent(stageId, _ -> new TreeMap<>()).computeIfAbsent(tableId, _ -> new Multiset<>());
+    }
 
-    private TreeMap<Bytes, TreeMap<Long, Optional<Row>>> getTable(int tableId) { return tables.computeIfAbsent(tableId, _ -> new TreeMap<>()); }
+    private TreeMap<Bytes, TreeMap<Long, Optional<Row>>> getTable(int tableId) {
+        return tables.computeIfAbsent(tableId, _ -> new TreeMap<>());
+    }
 
     private static Optional<Row> findRow(TreeMap<Long, Optional<Row>> versions, long timestamp) {
         Map.Entry<Long, Optional<Row>> version = versions.floorEntry(timestamp);
