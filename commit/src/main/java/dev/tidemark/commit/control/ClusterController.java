@@ -88,6 +88,7 @@ public final class ClusterController {
         }
         return new Heartbeat.Response(
                 log.getLogId(),
+                log.getState().lastTimestamp(),
                 topology.version() > heartbeat.topologyVersion() ? topology : null,
                 truncationTimestamp,
                 available);

@@ -32,5 +32,10 @@ public record Heartbeat(
      * @param truncationTimestamp the last timestamp that log replicas may discard
      * @param available whether every partition has a serving replica
      */
-    public record Response(String logId, @Nullable Topology topology, long truncationTimestamp, boolean available) {}
+    public record Response(
+            String logId,
+            long lastTimestamp,
+            @Nullable Topology topology,
+            long truncationTimestamp,
+            boolean available) {}
 }

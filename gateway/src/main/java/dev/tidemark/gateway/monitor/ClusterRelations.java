@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, partitions, contended keys and users of the cluster. */
-final class ClusterRelations {
+public final class ClusterRelations {
     private static final long REPORT_TIMEOUT_MILLIS = 2_000;
 
     private final Coordinator coordinator;
@@ -114,7 +114,8 @@ final class ClusterRelations {
         return rows;
     }
 
-    private static String formatKey(TableDefinition table, Row key, ZoneId zone) {
+    /** Returns the values of a primary key as text. */
+    public static String formatKey(TableDefinition table, Row key, ZoneId zone) {
         return IntStream.range(0, key.getWidth())
                 .mapToObj(index -> {
                     Object value = key.get(index);

@@ -22,7 +22,7 @@ public final class SessionDirectory {
     private static final long CALL_TIMEOUT_MILLIS = 1_000;
     private static final SqlError TERMINATED =
             SqlError.of(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
-    private static final Endpoint<ListRequest, SessionList> LIST =
+    public static final Endpoint<ListRequest, SessionList> LIST =
             Endpoint.of("gateway.list-sessions", Lane.BULK, ListRequest.class, SessionList.class);
     private static final Endpoint<Interrupt, InterruptResult> INTERRUPT =
             Endpoint.of("gateway.interrupt", Lane.CONTROL, Interrupt.class, InterruptResult.class);

@@ -44,11 +44,11 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** Calls all {@code targets} at once, and returns the responses of those that answer promptly. */
-    public <R> Map<NodeAddress, R> queryNodes(List<NodeAddress> targets, Endpoint<Empty, R> endpoint) {
+    <Q, R> Map<NodeAddress, R> queryNodes(List<NodeAddress> targets, Endpoint<Q, R> endpoint, Q request) {
         Map<NodeAddress, R> responses = new ConcurrentHashMap<>();
         targets.stream()
                 .map(target -> transport
-                        .call(target, endpoint, Empty.INSTANCE, nodeTimeoutMillis)
+                        .call(target, endpoint, request, nodeTimeoutMillis)
                         .thenAccept(response -> responses.put(target, response))
                         .exceptionally(unreachable -> null))
                 .toList()
@@ -60,7 +60,7 @@ public final class AdminClient implements AutoCloseable {
     public List<NodeSummary> describeNodes(List<LocalNode> nodes) {
         List<NodeConfig> configs = nodes.stream().map(LocalNode::loadConfig).toList();
         Map<NodeAddress, NodeStatus> statuses =
-                queryNodes(configs.stream().map(NodeConfig::address).toList(), NodeStatus.ENDPOINT);
+                queryNodes(configs.stream().map(NodeConfig::address).toList(), NodeStatus.ENDPOINT, Empty.INSTANCE);
         return IntStream.range(0, nodes.size())
                 .mapToObj(index -> NodeSummary.describeLocal(
                         nodes.get(index),

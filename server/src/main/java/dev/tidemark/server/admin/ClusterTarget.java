@@ -5,6 +5,7 @@ import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.NodeStatus;
+import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -49,8 +50,8 @@ final class ClusterTarget extends LocalTarget {
         }
         Collection<Topology.Node> nodes =
                 new TreeMap<>(client.getReport().topology().nodes()).values();
-        Map<NodeAddress, NodeStatus> statuses =
-                client.queryNodes(nodes.stream().map(Topology.Node::address).toList(), NodeStatus.ENDPOINT);
+        Map<NodeAddress, NodeStatus> statuses = client.queryNodes(
+                nodes.stream().map(Topology.Node::address).toList(), NodeStatus.ENDPOINT, Empty.INSTANCE);
         return nodes.stream()
                 .map(node -> NodeSummary.describeRemote(node, statuses.get(node.address())))
                 .toList();

@@ -82,7 +82,7 @@ public final class MembershipChange {
         }
     }
 
-    static String describeReplicas(ClusterReport report) {
+    private static String describeReplicas(ClusterReport report) {
         int replicaCount =
                 report.topology().replicas().stream().mapToInt(List::size).sum();
         long servingCount = report.nodes().entrySet().stream()

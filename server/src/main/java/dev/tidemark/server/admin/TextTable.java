@@ -23,7 +23,11 @@ final class TextTable {
         rows.add(Stream.of(cells).map(cell -> Objects.toString(cell, "-")).toList());
     }
 
+    /** Returns an empty string if no row was added. */
     String format() {
+        if (rows.size() == 1) {
+            return "";
+        }
         int[] widths = IntStream.range(0, rows.getFirst().size())
                 .map(column -> rows.stream()
                         .mapToInt(row -> row.get(column).length())

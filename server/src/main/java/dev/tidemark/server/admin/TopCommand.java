@@ -1,22 +1,27 @@
 package dev.tidemark.server.admin;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.gateway.monitor.SessionDirectory;
+import dev.tidemark.gateway.monitor.SessionReport;
 import dev.tidemark.server.node.MetricsSample;
+import dev.tidemark.server.node.NodeStatus;
+import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
-import java.text.NumberFormat;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tidemark cluster top}. */
-@Command(name = "top", description = "Show nodes, rates and latencies, refreshed every second.")
+@Command(
+        name = "top",
+        description = "Show nodes, the longest running statements, contended keys and metrics, every second.")
 final class TopCommand implements Runnable {
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
     private static final String CLEAR_SCREEN = "\033[H\033[2J";
@@ -35,49 +40,57 @@ final class TopCommand implements Runnable {
                 Uninterruptibles.sleepUninterruptibly(REFRESH_INTERVAL);
                 List<NodeSummary> nodes = target.describeNodes(client);
                 Map<NodeAddress, MetricsSample> current = sampleMetrics(client, nodes);
-                System.out.print((System.console() == null ? "\n" : CLEAR_SCREEN) + NodeSummary.formatTable(nodes)
-                        + "\n" + formatMetrics(nodes, previous, current));
+                String text = Stream.of(
+                                NodeSummary.formatTable(nodes),
+                                TopScreen.formatStatements(listActiveSessions(client, nodes)),
+                                describeContention(client, nodes),
+                                TopScreen.formatMetrics(nodes, previous, current))
+                        .filter(section -> !section.isEmpty())
+                        .collect(Collectors.joining("\n"));
+                System.out.println((System.console() == null ? "" : CLEAR_SCREEN) + text);
                 previous = current;
             }
         }
     }
 
     private static Map<NodeAddress, MetricsSample> sampleMetrics(AdminClient client, List<NodeSummary> nodes) {
-        return client.queryNodes(nodes.stream().map(NodeSummary::getAddress).toList(), MetricsSample.ENDPOINT);
+        return client.queryNodes(listAddresses(nodes, _ -> true), MetricsSample.ENDPOINT, Empty.INSTANCE);
     }
 
-    /** Returns a row for each meter that is not 0 everywhere, with its value on each node. */
-    private static String formatMetrics(
-            List<NodeSummary> nodes,
-            Map<NodeAddress, MetricsSample> previous,
-            Map<NodeAddress, MetricsSample> current) {
-        Map<String, String[]> rows = new TreeMap<>();
-        for (int index = 0; index < nodes.size(); index++) {
-            MetricsSample before = previous.get(nodes.get(index).getAddress());
-            MetricsSample after = current.get(nodes.get(index).getAddress());
-            if (before != null && after != null) {
-                for (Map.Entry<String, Double> meter :
-                        after.computeValuesSince(before).entrySet()) {
-                    if (meter.getValue() > 0) {
-                        rows.computeIfAbsent(
-                                                meter.getKey(),
-                                                name -> Arrays.copyOf(new String[] {name}, nodes.size() + 1))[
-                                        index + 1] =
-                                formatNumber(meter.getValue());
-                    }
-                }
-            }
-        }
-        TextTable table =
-                new TextTable(Stream.concat(Stream.of("METRIC"), nodes.stream().map(node -> "NODE " + node.id()))
-                        .toArray(String[]::new));
-        rows.values().forEach(row -> table.addRow((Object[]) row));
-        return table.format();
+    private static List<SessionReport> listActiveSessions(AdminClient client, List<NodeSummary> nodes) {
+        return client
+                .queryNodes(
+                        listAddresses(nodes, node -> node.sqlPort() != null),
+                        SessionDirectory.LIST,
+                        new SessionDirectory.ListRequest(null, true))
+                .values()
+                .stream()
+                .flatMap(list -> list.sessions().stream())
+                .toList();
     }
 
-    private static String formatNumber(double value) {
-        NumberFormat format = NumberFormat.getCompactNumberInstance(Locale.US, NumberFormat.Style.SHORT);
-        format.setMaximumFractionDigits(value < 10 ? 2 : 1);
-        return format.format(value);
+    private static String describeContention(AdminClient client, List<NodeSummary> nodes) {
+        List<NodeAddress> leaders = listAddresses(nodes, NodeSummary::logLeader);
+        List<SequencerProtocol.ContendedKey> keys =
+                client.queryNodes(leaders, SequencerProtocol.GET_CONTENDED_KEYS, Empty.INSTANCE).values().stream()
+                        .flatMap(response -> response.keys().stream())
+                        .toList();
+        return client
+                .queryNodes(
+                        leaders, SequencerProtocol.GET_STATE, new SequencerProtocol.StateRequest(-1, Long.MAX_VALUE))
+                .values()
+                .stream()
+                .findAny()
+                .map(SequencerProtocol.StateResponse::catalog)
+                .map(catalog -> TopScreen.formatContendedKeys(keys, catalog))
+                .orElse("");
+    }
+
+    private static List<NodeAddress> listAddresses(List<NodeSummary> nodes, Predicate<NodeSummary> condition) {
+        return nodes.stream()
+                .filter(node -> node.state() != NodeStatus.State.UNREACHABLE)
+                .filter(condition)
+                .map(NodeSummary::getAddress)
+                .toList();
     }
 }

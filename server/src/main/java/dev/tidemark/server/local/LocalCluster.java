@@ -148,7 +148,8 @@ public final class LocalCluster {
     public LocalNode addNode(int id, Set<Role> roles) throws IOException {
         LocalNode template = getNodes().getFirst();
         LocalNode node = new LocalNode(directory, id);
-        Settings settings = identifyNode(Settings.load(template.getConfigFile()), node, roles, getBasePort()).set(Setting.PEER_ROUTES, "");
+        Settings settings = identifyNode(Settings.load(template.getConfigFile()), node, roles, getBasePort())
+                .set(Setting.PEER_ROUTES, "");
         saveSettings(Map.of(node, settings), List.of());
         Files.writeString(node.getJvmOptionsFile(), Files.readString(template.getJvmOptionsFile()));
         List<String> seeds = getNodes().stream()

@@ -1,11 +1,11 @@
 package dev.tidemark.server.node;
 
-import java.io.UncheckedIOException;
 import com.google.common.hash.Hashing;
 import dev.tidemark.server.AtomicFiles;
 import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.config.NodeConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

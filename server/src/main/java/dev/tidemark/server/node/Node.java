@@ -2,7 +2,6 @@ package dev.tidemark.server.node;
 
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.cluster.Topology.Role;
-import dev.tidemark.commit.control.GatewayStatus;
 import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.gateway.Gateway;
@@ -18,6 +17,8 @@ import dev.tidemark.transport.NettyTransport;
 import dev.tidemark.transport.Transport;
 import dev.tidemark.worker.Worker;
 import dev.tidemark.worker.WorkerOptions;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,7 @@ final class Node implements AutoCloseable {
     private final @Nullable Worker worker;
     private final @Nullable ClusterCoordinator coordinator;
     private volatile boolean closing;
+    private volatile long frontierLagMicros;
 
     /** Starts all roles without waiting for other nodes. After a failure the process must exit. */
     Node(NodeConfig config) throws IOException {
@@ -80,6 +83,7 @@ final class Node implements AutoCloseable {
         transport.register(NodeStatus.ENDPOINT, request -> CompletableFuture.completedFuture(getStatus()));
         transport.register(
                 MetricsSample.ENDPOINT, request -> CompletableFuture.completedFuture(MetricsSample.collect(registry)));
+        registerGauges();
         LOGGER.info("node {} started at {} with the roles {}", config.id(), config.address(), config.roles());
     }
 
@@ -124,6 +128,15 @@ final class Node implements AutoCloseable {
                 () -> Gateway.start(options, clusterCoordinator, transport, controller.getLeaderClient(), registry)));
     }
 
+    private void registerGauges() {
+        Gauge.builder("tidemark.node.serving", () -> getStatus().state() == State.SERVING ? 1 : 0)
+                .description("1 if /health answers 200, otherwise 0")
+                .register(registry);
+        TimeGauge.builder("tidemark.worker.frontier.lag", () -> frontierLagMicros, TimeUnit.MICROSECONDS)
+                .description("How far the slowest partition replica of this node is behind the log")
+                .register(registry);
+    }
+
     private void startHeartbeats() {
         Thread thread = Thread.ofPlatform().name("heartbeat").daemon().start(() -> {
             try {
@@ -142,17 +155,18 @@ final class Node implements AutoCloseable {
     }
 
     private void exchangeHeartbeat() {
-        Heartbeat.Response response = controller.sendHeartbeat(
-                listPartitionStatuses(),
-                coordinator == null
-                        ? null
-                        : coordinator.getStatus());
+        Heartbeat.Response response =
+                controller.sendHeartbeat(listPartitionStatuses(), coordinator == null ? null : coordinator.getStatus());
         if (response == null) {
             return;
         }
         directory.checkLogId(response.logId());
         if (worker != null) {
             worker.updateTopology(controller.getTopology());
+            frontierLagMicros = listPartitionStatuses().stream()
+                    .filter(status -> status.appliedTimestamp() > 0)
+                    .mapToLong(status -> response.lastTimestamp() - status.appliedTimestamp())
+                    .reduce(0, Math::max);
         }
         if (log != null) {
             log.allowTruncation(response.truncationTimestamp());

@@ -54,7 +54,8 @@ class DataDirectoryTest {
             directory.checkLogId("first");
         }
         try (DataDirectory directory = open(TestSettings.create(path))) {
-            assertThatThrownBy(() -> directory.checkLogId("second")).hasMessageContaining("holds data from the log first");
+            assertThatThrownBy(() -> directory.checkLogId("second"))
+                    .hasMessageContaining("holds data from the log first");
             directory.checkLogId("first");
         }
     }
