@@ -175,6 +175,11 @@
         <artifactId>big-math</artifactId>
         <version>2.3.2</version>
       </dependency>
+      <dependency>
+        <groupId>com.zaxxer</groupId>
+        <artifactId>HikariCP</artifactId>
+        <version>7.1.0</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
   <dependencies>

@@ -106,7 +106,7 @@ final class DelimitedCopyReader extends BufferingCopyReader {
             hasEnded = true;
         } else if (!expectsHeader) {
             output.accept(parser.parseLine(bytes, start, end));
-        } else if (options.header() == CopyOptions.Header.MATCH) {
+        } else {
             parser.verifyHeader(bytes, start, end);
         }
         expectsHeader = false;

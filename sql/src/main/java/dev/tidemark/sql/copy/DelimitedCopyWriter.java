@@ -74,7 +74,7 @@ final class DelimitedCopyWriter implements CopyWriter {
         } else if (isCsv
                 && (isQuotingForced
                         || text.equals(options.nullText())
-                        || text.equals("\\.")
+                        || (types.size() == 1 && text.equals("\\."))
                         || specialCharacters.matchesAnyOf(text))) {
             appendQuoted(text);
         } else if (!isCsv && specialCharacters.matchesAnyOf(text)) {

@@ -71,13 +71,17 @@ final class LineParser {
         return Row.of(values);
     }
 
+    /** Checks the syntax of the header line even if its names are ignored, because an open quote in it would hide all rows. */
     void verifyHeader(byte[] line, int start, int end) {
+        boolean matchesNames = options.header() == CopyOptions.Header.MATCH;
         List<Object> names = new ArrayList<>();
         for (position = start; position <= end && names.size() <= types.length; ) {
             readField(line, end);
-            names.add(convertField(0, SqlType.TEXT, false));
+            if (matchesNames) {
+                names.add(convertField(0, SqlType.TEXT, false));
+            }
         }
-        if (!names.equals(location.getColumnNames())) {
+        if (matchesNames && !names.equals(location.getColumnNames())) {
             throw location.createFormatError("column name mismatch in header line: got "
                     + ValueErrors.quoteInput(names.toString()) + ", expected \"" + location.getColumnNames() + "\"");
         }

@@ -1,19 +1,20 @@
 package dev.tidemark.systemtests.operations;
 
-import dev.tidemark.systemtests.fixture.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidemark.server.admin.NodeSummary;
 import dev.tidemark.server.local.Layout;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.node.NodeStatus;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tidemark.systemtests.fixture.TestCluster;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ClusterCommandsTest {
     @Test
@@ -29,7 +30,8 @@ class ClusterCommandsTest {
             cluster.wipeNode(2);
             assertThat(readStatus(cluster).get(1).get("state").asText()).isEqualTo("stopped");
             assertThat(cluster.runClusterCommand("start").getSuccessfulOutput()).startsWith("postgresql://");
-            assertThat(readStatus(cluster).get(0).get("pid")).isEqualTo(nodes.get(0).get("pid"));
+            assertThat(readStatus(cluster).get(0).get("pid"))
+                    .isEqualTo(nodes.get(0).get("pid"));
 
             cluster.pauseNode(3);
             assertThat(readStatus(cluster).get(2).get("state").asText()).isEqualTo("unreachable");
@@ -38,7 +40,8 @@ class ClusterCommandsTest {
 
             cluster.runClusterCommand("stop").getSuccessfulOutput();
             assertThat(readStatus(cluster).findValuesAsText("state")).containsOnly("stopped");
-            assertThat(cluster.runClusterCommand("start", "--nodes", 5).errorOutput()).contains("--nodes is 5", "has 3");
+            assertThat(cluster.runClusterCommand("start", "--nodes", 5).errorOutput())
+                    .contains("--nodes is 5", "has 3");
             cluster.runClusterCommand("start").getSuccessfulOutput();
             load.stopAndVerify();
         }
@@ -53,9 +56,13 @@ class ClusterCommandsTest {
                 cluster.startStoppedNodes();
             }
             load.stopAndVerify();
-            List<Long> pids = cluster.describeNodes().stream().map(NodeSummary::pid).toList();
+            List<Long> pids =
+                    cluster.describeNodes().stream().map(NodeSummary::pid).toList();
             cluster.runClusterCommand("restart").getSuccessfulOutput();
-            assertThat(cluster.describeNodes()).extracting(NodeSummary::pid).doesNotContainNull().doesNotContainAnyElementsOf(pids);
+            assertThat(cluster.describeNodes())
+                    .extracting(NodeSummary::pid)
+                    .doesNotContainNull()
+                    .doesNotContainAnyElementsOf(pids);
             load.stopAndVerify();
         }
     }
@@ -65,22 +72,30 @@ class ClusterCommandsTest {
         try (TestCluster cluster = TestCluster.start(Layout.assignRoles(2, 1, 1, 1), false)) {
             CounterLoad load = new CounterLoad(cluster, 1);
             assertThat(sendGet(cluster, 1, "/health").statusCode()).isEqualTo(200);
-            assertThat(cluster.runClusterCommand("top", "--count", 1).getSuccessfulOutput()).contains("log(leader)", "sequencer.transactions /s");
-            assertThat(sendGet(cluster, 2, "/metrics").body()).contains("tidemark_sequencer_folds_total", "tidemark_log_size_bytes");
+            assertThat(cluster.runClusterCommand("top", "--count", 1).getSuccessfulOutput())
+                    .contains("log(leader)", "sequencer.transactions /s");
+            assertThat(sendGet(cluster, 2, "/metrics").body())
+                    .contains("tidemark_sequencer_folds_total", "tidemark_log_size_bytes");
             load.stopAndVerify();
             cluster.killNodes(2);
-            TestCluster.waitUntil("node 1 misses the log", () -> cluster.describeNodes().getFirst().state() == NodeStatus.State.STARTING);
+            TestCluster.waitUntil(
+                    "node 1 misses the log",
+                    () -> cluster.describeNodes().getFirst().state() == NodeStatus.State.STARTING);
             assertThat(sendGet(cluster, 1, "/health").statusCode()).isEqualTo(503);
         }
     }
 
     private static JsonNode readStatus(TestCluster cluster) throws Exception {
-        return new ObjectMapper().readTree(cluster.runClusterCommand("status", "--json").getSuccessfulOutput()).get("nodes");
+        return new ObjectMapper()
+                .readTree(cluster.runClusterCommand("status", "--json").getSuccessfulOutput())
+                .get("nodes");
     }
 
     private static HttpResponse<String> sendGet(TestCluster cluster, int nodeId, String path) throws Exception {
-        URI uri = URI.create("http://" + cluster.getLocalCluster().getNode(nodeId).loadConfig().httpAddress() + path);
-        try (HttpClient client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+        URI uri = URI.create("http://"
+                + cluster.getLocalCluster().getNode(nodeId).loadConfig().httpAddress() + path);
+        try (HttpClient client =
+                HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
             return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
         }
     }

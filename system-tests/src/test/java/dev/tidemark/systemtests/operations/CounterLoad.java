@@ -1,15 +1,16 @@
 package dev.tidemark.systemtests.operations;
 
-import java.util.concurrent.FutureTask;
-import dev.tidemark.systemtests.fixture.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
+
+import dev.tidemark.systemtests.fixture.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Increments counters through one gateway in the background. Any error or any lost or repeated increment fails it. */
 final class CounterLoad {
@@ -38,7 +39,8 @@ final class CounterLoad {
         long expectedSum = incrementCount.get();
         assertThat(expectedSum).isPositive();
         try (Connection connection = cluster.connect();
-                ResultSet result = connection.createStatement().executeQuery("SELECT count(*), sum(value) FROM counters")) {
+                ResultSet result =
+                        connection.createStatement().executeQuery("SELECT count(*), sum(value) FROM counters")) {
             assertThat(result.next()).isTrue();
             assertThat(result.getLong(1)).isEqualTo(COUNTER_COUNT);
             assertThat(result.getLong(2)).isEqualTo(expectedSum);
@@ -46,7 +48,9 @@ final class CounterLoad {
     }
 
     private long incrementCounters(Connection connection) throws SQLException, InterruptedException {
-        try (connection; PreparedStatement update = connection.prepareStatement("UPDATE counters SET value = value + 1 WHERE id = ?")) {
+        try (connection;
+                PreparedStatement update =
+                        connection.prepareStatement("UPDATE counters SET value = value + 1 WHERE id = ?")) {
             long count = 0;
             do {
                 update.setInt(1, 1 + (int) (count++ % COUNTER_COUNT));

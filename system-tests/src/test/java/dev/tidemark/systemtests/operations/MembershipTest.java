@@ -1,10 +1,12 @@
 package dev.tidemark.systemtests.operations;
 
-import dev.tidemark.systemtests.fixture.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.server.local.Layout;
 import dev.tidemark.server.local.LocalNode;
+import dev.tidemark.systemtests.fixture.TestCluster;
 import org.junit.jupiter.api.Test;
+
 class MembershipTest {
     @Test
     void replacesEveryFoundingNodeUnderLoad() throws Exception {
@@ -16,7 +18,8 @@ class MembershipTest {
             cluster.wipeNode(3);
             cluster.runClusterCommand("replace", 3).getSuccessfulOutput();
             load.stopAndVerify();
-            assertThat(cluster.getReport().topology().replicas()).allSatisfy(hosts -> assertThat(hosts).containsExactlyInAnyOrder(4, 5, 6));
+            assertThat(cluster.getReport().topology().replicas())
+                    .allSatisfy(hosts -> assertThat(hosts).containsExactlyInAnyOrder(4, 5, 6));
 
             cluster.killNodes(4, 5, 6);
             cluster.startStoppedNodes();
@@ -33,8 +36,11 @@ class MembershipTest {
             cluster.runClusterCommand("add-node", "--roles", "worker").getSuccessfulOutput();
             assertThat(cluster.getReport().topology().listPartitions(4)).hasSize(9);
             cluster.wipeNode(2);
-            TestCluster.waitUntil("node 2 hosts nothing", () -> cluster.getReport().topology().listPartitions(2).isEmpty());
-            assertThat(cluster.getReport().topology().replicas()).allSatisfy(hosts -> assertThat(hosts).containsExactlyInAnyOrder(1, 3, 4));
+            TestCluster.waitUntil(
+                    "node 2 hosts nothing",
+                    () -> cluster.getReport().topology().listPartitions(2).isEmpty());
+            assertThat(cluster.getReport().topology().replicas())
+                    .allSatisfy(hosts -> assertThat(hosts).containsExactlyInAnyOrder(1, 3, 4));
             load.stopAndVerify();
         }
     }

@@ -1,0 +1,42 @@
+"""Applies an UPDATE exactly once, even if its acknowledgment is lost. Usage: python safe_retry.py URL."""
+
+import sys
+import time
+import uuid
+
+import psycopg
+
+MAX_ATTEMPTS = 10
+RETRY_DELAY_SECONDS = 0.5
+# A lost connection, a conflict or unknown outcome, overload, or a node that is stopping or starting.
+TRANSIENT_SQLSTATE_PREFIXES = ("08", "40", "53", "57P")
+
+
+def deposit_amount(url, request_id, amount):
+    """Every attempt carries the same request_id, so at most one of them commits."""
+    for attempt in range(1, MAX_ATTEMPTS + 1):
+        try:
+            with psycopg.connect(url, autocommit=True) as connection:
+                connection.execute("SELECT set_config('tidemark.request_id', %s, false)", [request_id])
+                update = "UPDATE example_accounts SET balance = balance + %s WHERE id = 1"
+                return connection.execute(update, [amount]).rowcount
+        except psycopg.OperationalError as error:
+            is_transient = error.sqlstate is None or error.sqlstate.startswith(TRANSIENT_SQLSTATE_PREFIXES)
+            # After the last attempt, SELECT status FROM tidemark.outcome(request_id) settles the outcome.
+            if attempt == MAX_ATTEMPTS or not is_transient:
+                raise
+            time.sleep(RETRY_DELAY_SECONDS)
+
+
+def main(url):
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("CREATE TABLE IF NOT EXISTS example_accounts (id bigint PRIMARY KEY, balance bigint)")
+        connection.execute("INSERT INTO example_accounts VALUES (1, 0) ON CONFLICT DO NOTHING")
+    request_id = str(uuid.uuid4())
+    print("updated rows:", deposit_amount(url, request_id, 100))
+    # Sending the same request id again returns the first outcome and changes nothing.
+    print("updated rows:", deposit_amount(url, request_id, 100))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])

@@ -1,0 +1,44 @@
+"""Exercises asyncpg against the server at the URL in argv[1]."""
+
+import sys
+import unittest
+
+import asyncpg
+
+from sample_values import COLUMN_DEFINITIONS, ROW
+
+URL = sys.argv.pop(1)
+
+
+class AsyncpgTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        self.pool = await self.enterAsyncContext(asyncpg.create_pool(URL, min_size=1, max_size=2))
+        await self.pool.execute("DROP TABLE IF EXISTS parcels; CREATE TABLE parcels (id int PRIMARY KEY, weight numeric)")
+        await self.pool.executemany("INSERT INTO parcels VALUES ($1, $2)", [(index, index) for index in range(100)])
+
+    async def test_values_round_trip_in_parameters_and_binary_copy(self):
+        await self.pool.execute(f"CREATE TABLE asyncpg_values ({COLUMN_DEFINITIONS})")
+        placeholders = ", ".join(f"${number}" for number in range(1, len(ROW) + 1))
+        await self.pool.execute(f"INSERT INTO asyncpg_values VALUES ({placeholders})", *ROW)
+        await self.pool.copy_records_to_table("asyncpg_values", records=[ROW])
+        self.assertEqual([tuple(record) for record in await self.pool.fetch("SELECT * FROM asyncpg_values")], [ROW] * 2)
+
+    async def test_parameter_types_are_inferred(self):
+        async with self.pool.acquire() as connection:
+            statement = await connection.prepare("UPDATE parcels SET weight = weight + $1 WHERE id = ANY ($2) AND now() > $3")
+            self.assertEqual([parameter.name for parameter in statement.get_parameters()], ["numeric", "int4[]", "timestamptz"])
+        self.assertEqual(await self.pool.execute("DELETE FROM parcels WHERE id = ANY ($1) OR weight > $2", [1, 2], 97), "DELETE 4")
+
+    async def test_cursor_reads_in_batches(self):
+        async with self.pool.acquire() as connection, connection.transaction():
+            ids = [record["id"] async for record in connection.cursor("SELECT id FROM parcels ORDER BY id", prefetch=7)]
+        self.assertEqual(ids, list(range(100)))
+
+    async def test_errors_have_their_class(self):
+        with self.assertRaises(asyncpg.UniqueViolationError):
+            await self.pool.execute("INSERT INTO parcels VALUES ($1, 0)", 5)
+        self.assertEqual(await self.pool.fetchval("SELECT count(*) FROM parcels"), 100)
+
+
+if __name__ == "__main__":
+    unittest.main()
