@@ -6,12 +6,14 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,8 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tables with their complete history, served as replicas would serve them, in small shuffled batches. */
-public final class FakeDatabase implements Environment, DataSource {
-    private final Catalog catalog;
+public class FakeDatabase implements Environment, DataSource {
+    private Catalog catalog;
     private final Random random;
     private final List<Map<Integer, Map<Bytes, Row>>> snapshots = new ArrayList<>();
     private final List<ReadSpec> reads = new ArrayList<>();
@@ -39,6 +41,30 @@ public final class FakeDatabase implements Environment, DataSource {
         this.catalog = catalog;
         this.random = new Random(seed);
         snapshots.add(new HashMap<>());
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public void setCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+    }
+
+    /** Adds an additive row to the stored row with the same key. */
+    public void addRow(int tableId, Row row) {
+        TableDefinition table = catalog.getTable(tableId);
+        getTable(tableId, getTimestamp())
+                .merge(
+                        table.encodePrimaryKey(row),
+                        row,
+                        (left, right) ->
+                                AdditiveRows.add(left, right, table.primaryKey().size()));
+    }
+
+    @Override
+    public boolean servesCommittedHistory() {
+        return true;
     }
 
     public long getTimestamp() {
@@ -77,12 +103,17 @@ public final class FakeDatabase implements Environment, DataSource {
     }
 
     private Map<Bytes, Row> getTable(int tableId, long timestamp) {
-        return snapshots.get((int) timestamp).computeIfAbsent(tableId, _ -> new TreeMap<>());
+        return snapshots.get((int) Math.min(timestamp, getTimestamp())).computeIfAbsent(tableId, _ -> new TreeMap<>());
     }
 
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
         reads.add(spec);
+        if (spec.reduction() instanceof ReadSpec.Accumulate reduction
+                && reduction.stored() != null
+                && random.nextInt(4) > 0) {
+            return readStoredAccumulation(spec.tableId(), reduction.stored(), timestamp);
+        }
         Stream<Row> rows = selectRows(spec, timestamp);
         if (spec.reduction() instanceof ReadSpec.TopRows top) {
             rows = rows.sorted(new RowOrder(top.order())).limit(top.limit() + random.nextInt(3));
@@ -101,6 +132,22 @@ public final class FakeDatabase implements Environment, DataSource {
             before.forEach(row -> updates.add(new Update(row, -1)));
         }
         return serveUpdates(spec, updates);
+    }
+
+    /** Uses only the catalog's accumulation, as a replica that has built it does. */
+    private UpdateCursor readStoredAccumulation(int tableId, ReadSpec.StoredAccumulation stored, long timestamp) {
+        Accumulator accumulator = new Accumulator(catalog.getTable(tableId).accumulations().stream()
+                .filter(local -> local.id() == stored.accumulationId())
+                .findFirst()
+                .orElseThrow()
+                .accumulation());
+        listRows(tableId, timestamp).forEach(row -> accumulator.add(row, 1));
+        RowSelector selector = RowSelector.compile(stored.condition(), stored.filter());
+        List<Update> rows = accumulator.drain().stream()
+                .filter(update -> selector.matches(update.row()))
+                .toList();
+        returnedRowCount += rows.size();
+        return UpdateCursor.of(rows);
     }
 
     private Stream<Row> selectRows(ReadSpec spec, long timestamp) {

@@ -16,6 +16,7 @@ import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.SortKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiPredicate;
@@ -30,10 +31,12 @@ final class PlanGenerator {
 
     private final Random random;
     private final boolean withErrors;
+    private final List<Plan> viewPlans = new ArrayList<>();
 
-    PlanGenerator(long seed) {
+    /** Generates no expression that can fail unless {@code mayFail}. */
+    PlanGenerator(long seed, boolean mayFail) {
         random = new Random(seed);
-        withErrors = random.nextBoolean();
+        withErrors = random.nextBoolean() && mayFail;
     }
 
     /** Returns limits that are either the defaults or so small that joins change their strategy. */
@@ -46,7 +49,7 @@ final class PlanGenerator {
                         random.nextInt(4),
                         random.nextInt(12),
                         random.nextInt(3),
-                        1,
+                        random.nextInt(20),
                         1);
     }
 
@@ -75,7 +78,20 @@ final class PlanGenerator {
         }
     }
 
+    /** Makes {@code plan} one of the leaves of later plans. */
+    void addView(Plan plan) {
+        viewPlans.add(plan);
+    }
+
     Plan generatePlan(int depth) {
+        if (depth == 0 && !viewPlans.isEmpty() && random.nextBoolean()) {
+            Plan view = choose(viewPlans);
+            Expression key = createColumn(random.nextInt(view.types().size()));
+            ComparisonOperator operator = choose(List.of(ComparisonOperator.EQUAL, ComparisonOperator.LESS));
+            return random.nextBoolean()
+                    ? view
+                    : new Plan.Filter(view, new Expression.Comparison(operator, key, createConstant(generateValue())));
+        }
         if (depth == 0) {
             return random.nextInt(12) == 0 ? generateValues() : generateScan();
         }

@@ -15,6 +15,7 @@ import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -97,5 +98,17 @@ public final class TestPlans {
         cursor.drain(update ->
                 rows.merge(update.row(), update.diff(), (left, right) -> left + right == 0 ? null : left + right));
         return rows;
+    }
+
+    /** Evaluates {@code plan} at the latest timestamp, and throws its first error. */
+    public static Map<Row, Long> queryRows(Plan plan, FakeDatabase database) {
+        try (Dataflow dataflow =
+                DataflowPlan.compile(plan, database.getCatalog()).start(database, DataflowPlan.Mode.ONE_SHOT)) {
+            Map<Row, Long> rows = addUpdates(new HashMap<>(), dataflow.hydrate(database.getTimestamp()));
+            if (!dataflow.getErrors().isEmpty()) {
+                throw dataflow.getErrors().findFirst().toException();
+            }
+            return rows;
+        }
     }
 }

@@ -135,6 +135,20 @@ public final class Cursors {
         });
     }
 
+    /** Drains and closes {@code cursor}, or returns null as soon as it has more than {@code maxCount} updates. */
+    static @Nullable List<Update> tryCollect(UpdateCursor cursor, long maxCount) {
+        List<Update> updates = new ArrayList<>();
+        try (cursor) {
+            for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
+                updates.addAll(batch);
+                if (updates.size() > maxCount) {
+                    return null;
+                }
+            }
+        }
+        return updates;
+    }
+
     /** Returns the net effect of {@code updates}: retractions first, and otherwise in order of first occurrence. */
     public static List<Update> consolidate(List<Update> updates) {
         Multiset<Row> rows = new Multiset<>();

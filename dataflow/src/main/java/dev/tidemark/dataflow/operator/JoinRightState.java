@@ -149,17 +149,12 @@ final class JoinRightState {
 
     private boolean tryLoadAll(long timestamp) {
         restartOperator(Strategy.LOAD_ALL);
-        long remainingRowCount = execution.getLimits().maxJoinRowCount();
-        try (UpdateCursor rows = requestAllRows(timestamp).rows()) {
-            for (List<Update> batch = rows.next(); batch != null; batch = rows.next()) {
-                remainingRowCount -= batch.size();
-                if (remainingRowCount < 0) {
-                    return false;
-                }
-                batch.forEach(index::add);
-            }
+        List<Update> rows = Cursors.tryCollect(
+                requestAllRows(timestamp).rows(), execution.getLimits().maxJoinRowCount());
+        if (rows != null) {
+            rows.forEach(index::add);
         }
-        return true;
+        return rows != null;
     }
 
     private void restartOperator(Strategy newStrategy) {

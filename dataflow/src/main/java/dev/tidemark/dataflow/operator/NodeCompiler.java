@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.Accumulation;
@@ -11,6 +12,7 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.view.AggregateLayout;
+import dev.tidemark.sql.view.ExtremeLookups;
 import dev.tidemark.sql.view.LinearPlan;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.ArrayList;
@@ -146,9 +148,9 @@ public final class NodeCompiler {
         LinearPlan input = LinearPlan.collapse(aggregate.input());
         Node additiveRows;
         if (input.source() instanceof Plan.Scan scan && !isPrimaryKeyScan(scan)) {
-            Plan split = PlanRewrites.splitExtremes(aggregate, input);
-            if (split != null) {
-                return compile(split, keyColumns, constant);
+            if (aggregate.keys().isEmpty()
+                    && !ExtremeLookups.listExtremes(aggregate).isEmpty()) {
+                return compile(ExtremeLookups.replaceExtremes(aggregate, rest -> rest), keyColumns, constant);
             }
             Expression filter = input.getFilter();
             List<Expression> keys = input.substituteAll(layout.keys());
@@ -180,12 +182,27 @@ public final class NodeCompiler {
         int width = topK.types().size();
         RowWindow window = RowWindow.compile(topK);
         boolean ungrouped = topK.groupColumns().isEmpty();
-        if (ungrouped && topK.input() instanceof Plan.Scan scan && !isPrimaryKeyScan(scan)) {
-            List<SortKey> order = RowOrder.appendColumns(
-                    topK.order(), catalog.getTable(scan.tableId()).primaryKey());
-            Node input = compileScan(scan, keyColumns, access -> new TopRowsNode(access, order, window));
+        if (topK.input() instanceof Plan.Scan scan && !isPrimaryKeyScan(scan)) {
+            TableDefinition table = catalog.getTable(scan.tableId());
+            List<SortKey> order = RowOrder.appendColumns(topK.order(), table.primaryKey());
+            Node input = compileScan(scan, keyColumns, access -> {
+                TopRowsNode topRows = new TopRowsNode(access, order, window);
+                if (ungrouped) {
+                    return topRows;
+                }
+                return TableAccess.hasIndexForGroups(
+                                table, topK.groupColumns(), order.getFirst().column())
+                        ? new GroupedTopRowsNode(topRows, topK.groupColumns())
+                        : ScanNode.createForRows(access);
+            });
             return new TopKNode(
-                    input, width, List.of(), order, window, topK.order().isEmpty(), true);
+                    input,
+                    width,
+                    topK.groupColumns(),
+                    order,
+                    window,
+                    ungrouped && topK.order().isEmpty(),
+                    true);
         }
         return new TopKNode(
                 compileInput(topK, keyColumns, constant),

@@ -68,6 +68,13 @@ final class TableAccess {
                 .orElse(List.of());
     }
 
+    /** Returns whether an index starts with {@code groupColumns}, in any order, and continues with {@code sortColumn}. */
+    static boolean hasIndexForGroups(TableDefinition table, List<Integer> groupColumns, int sortColumn) {
+        return listIndexes(table)
+                .anyMatch(index -> index.indexOf(sortColumn) == groupColumns.size()
+                        && groupColumns.containsAll(index.subList(0, groupColumns.size())));
+    }
+
     TableDefinition getTable() {
         return table;
     }

@@ -2,6 +2,7 @@ package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -21,14 +22,19 @@ import org.jspecify.annotations.Nullable;
  */
 record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) implements Node {
     /** With a larger limit, replicas would hold too many rows, and the whole selection is read instead. */
-    private static final long MAX_LIMIT = 100_000;
+    static final long MAX_LIMIT = 100_000;
 
     @Override
     public Operator start(Execution execution) {
         long limit = window.evaluate(execution.getContext()).end();
         return limit > MAX_LIMIT
                 ? ScanNode.createForRows(access).start(execution)
-                : new TopRowsOperator(execution, limit);
+                : start(execution, access.evaluateAccessPath(execution.getContext()), limit);
+    }
+
+    /** Starts an operator for the first {@code limit} of the rows that satisfy {@code condition}. */
+    Operator start(Execution execution, KeyCondition condition, long limit) {
+        return new TopRowsOperator(execution, condition, limit);
     }
 
     private final class TopRowsOperator implements Operator {
@@ -40,11 +46,10 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
         private @Nullable Row cutoff;
         private long trackedRowCount;
 
-        TopRowsOperator(Execution execution, long limit) {
+        TopRowsOperator(Execution execution, KeyCondition condition, long limit) {
             this.execution = execution;
             this.source = execution.getSource();
-            this.selection =
-                    access.createSpec(access.evaluateAccessPath(execution.getContext()), execution.getContext());
+            this.selection = access.createSpec(condition, execution.getContext());
             this.limit = limit;
         }
 

@@ -99,8 +99,16 @@ final class FragmentPlanner {
     }
 
     private Plan storeAggregate(Plan.Aggregate aggregate) {
+        Plan.Aggregate split =
+                new Plan.Aggregate(splitInput(aggregate.input()), aggregate.keys(), aggregate.aggregates());
+        return ExtremeLookups.listExtremes(split).isEmpty()
+                ? storeGroups(split)
+                : ExtremeLookups.replaceExtremes(split, this::storeGroups);
+    }
+
+    private Plan storeGroups(Plan.Aggregate aggregate) {
         AggregateLayout layout = AggregateLayout.of(aggregate);
-        return addFragment(splitInput(aggregate.input()), layout.keys(), layout, aggregate.types());
+        return addFragment(aggregate.input(), layout.keys(), layout, aggregate.types());
     }
 
     private Plan addFragment(Plan input, List<Expression> keys, @Nullable AggregateLayout layout, List<SqlType> types) {

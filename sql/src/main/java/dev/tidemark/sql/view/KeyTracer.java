@@ -6,6 +6,8 @@ import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Follows output columns of a plan down to the table or view fragment that an index must order by them. */
 final class KeyTracer {
@@ -40,26 +42,43 @@ final class KeyTracer {
         };
     }
 
-    /** Returns the targets by which the joins and top-k operators of {@code plan} look rows up. */
-    static List<Target> listLookups(Plan plan) {
+    /**
+     * Returns the targets by which the operators of {@code plan} look rows up. For a join, one indexed key column is enough.
+     *
+     * @param resumed whether the plan advances without state, so that joins also look up their left input, and the
+     *     changed groups of other fragments are read by key
+     */
+    static List<Target> listLookups(Plan plan, boolean resumed) {
         List<Target> targets = new ArrayList<>();
+        if (plan instanceof Plan.ViewScan scan) {
+            return resumed
+                    ? traceAnyColumn(scan, IntStream.range(0, scan.groupWidth()).boxed())
+                    : targets;
+        }
         if (plan instanceof Plan.Join join) {
-            targets.addAll(traceColumns(
-                    join.left(),
-                    join.keys().stream().map(Plan.JoinKey::leftColumn).toList()));
-            targets.addAll(traceColumns(
-                    join.right(),
-                    join.keys().stream().map(Plan.JoinKey::rightColumn).toList()));
+            targets.addAll(traceAnyColumn(join.right(), join.keys().stream().map(Plan.JoinKey::rightColumn)));
+            targets.addAll(
+                    resumed
+                            ? traceAnyColumn(join.left(), join.keys().stream().map(Plan.JoinKey::leftColumn))
+                            : List.of());
         } else if (plan instanceof Plan.TopK topK) {
-            List<Integer> leadingSortColumn =
-                    topK.order().stream().limit(1).map(SortKey::column).toList();
+            Stream<Integer> sortColumn = topK.order().stream().limit(1).map(SortKey::column);
             targets.addAll(traceColumns(
-                    topK.input(), topK.groupColumns().isEmpty() ? leadingSortColumn : topK.groupColumns()));
+                    topK.input(),
+                    Stream.concat(topK.groupColumns().stream(), sortColumn)
+                            .distinct()
+                            .toList()));
         }
-        if (!(plan instanceof Plan.ViewScan)) {
-            Plans.getInputs(plan).forEach(input -> targets.addAll(listLookups(input)));
-        }
+        Plans.getInputs(plan).forEach(input -> targets.addAll(listLookups(input, resumed)));
         return targets;
+    }
+
+    /** Returns the targets of the first of {@code columns} that has any. */
+    static List<Target> traceAnyColumn(Plan plan, Stream<Integer> columns) {
+        return columns.map(column -> traceColumns(plan, List.of(column)))
+                .filter(targets -> !targets.isEmpty())
+                .findFirst()
+                .orElse(List.of());
     }
 
     private static List<Integer> mapPrefix(List<Integer> columns, UnaryOperator<Integer> mapping) {

@@ -8,16 +8,16 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -28,6 +28,10 @@ import java.util.stream.IntStream;
 public final class MaterializedViews {
     /** The names of indexes and tables that exist only for materialized views start with this. */
     public static final String HIDDEN_NAME_PREFIX = "$view_storage_";
+
+    /** An index also serves the prefixes of its columns, so longer keys are considered first. */
+    private static final Comparator<List<Integer>> LONGEST_FIRST =
+            Comparator.<List<Integer>>comparingInt(columns -> -columns.size()).thenComparing(Object::toString);
 
     private final Catalog catalog;
     private final Map<Integer, ViewDefinition> views;
@@ -96,43 +100,30 @@ public final class MaterializedViews {
                 throw SqlException.createUnsupported(
                         "an index on a materialized view that starts with an aggregated or limited column");
             }
-            targets.forEach(target -> requireKey(target, true));
+            targets.forEach(this::requireKey);
         }
-        KeyTracer.listLookups(view.plan()).forEach(target -> requireKey(target, false));
+        KeyTracer.listLookups(view.plan(), false).forEach(this::requireKey);
         for (ViewFragment fragment : view.listFragments()) {
             if (!fragment.local()) {
-                KeyTracer.listLookups(fragment.rows()).forEach(target -> requireKey(target, false));
+                KeyTracer.listLookups(fragment.rows(), true).forEach(this::requireKey);
                 requireInputKey(fragment, fragment.table().indexes().getFirst().columns());
-                listNestedGroups(fragment.rows()).forEach(target -> requireKey(target, false));
             }
         }
     }
 
-    /** A change of a nested aggregate is computed by reading its changed groups. */
-    private static List<KeyTracer.Target> listNestedGroups(Plan plan) {
-        return plan instanceof Plan.ViewScan scan
-                ? KeyTracer.traceColumns(
-                        scan, IntStream.range(0, scan.groupWidth()).boxed().toList())
-                : Plans.getInputs(plan).stream()
-                        .flatMap(input -> listNestedGroups(input).stream())
-                        .toList();
-    }
-
-    /** Without {@code exactOrder}, any index that starts with the first of the target's columns will do. */
-    private void requireKey(KeyTracer.Target target, boolean exactOrder) {
-        List<Integer> columns = exactOrder ? target.columns() : target.columns().subList(0, 1);
+    private void requireKey(KeyTracer.Target target) {
         if (requiredKeys
-                        .computeIfAbsent(target.relationId(), _ -> new LinkedHashSet<>())
-                        .add(List.copyOf(columns))
+                        .computeIfAbsent(target.relationId(), _ -> new TreeSet<>(LONGEST_FIRST))
+                        .add(target.columns())
                 && target.isFragment()
                 && !getFragment(target.relationId()).local()) {
-            requireInputKey(getFragment(target.relationId()), columns);
+            requireInputKey(getFragment(target.relationId()), target.columns());
         }
     }
 
     /** While a fragment's maintainer is far behind, a read by key is computed from the inputs, through this index. */
     private void requireInputKey(ViewFragment fragment, List<Integer> columns) {
-        KeyTracer.traceColumns(fragment.rows(), columns).forEach(target -> requireKey(target, false));
+        KeyTracer.traceAnyColumn(fragment.rows(), columns.stream().limit(1)).forEach(this::requireKey);
     }
 
     private List<TableDefinition.Index> reconcileCopies(ViewFragment fragment) {

@@ -1,0 +1,118 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a superset of the first rows of each group of a scan, where an index orders the rows by group and sort column.
+ *
+ * <p>Small groups are read whole, many in one request. Large groups are read one by one, like a {@link TopRowsNode}. The
+ * first load decides which.
+ *
+ * @param groupColumns the table's columns that define the groups
+ */
+record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) implements Node {
+    /** So few groups are read one by one without looking at their size. */
+    private static final int MAX_UNPROBED_GROUP_COUNT = 4;
+
+    /** Groups with more rows than this on average, beyond the limit, are large. */
+    private static final int MAX_SMALL_GROUP_ROW_COUNT = 100;
+
+    /** The number of groups whose reads are open at the same time. */
+    private static final int READ_AHEAD_GROUP_COUNT = 32;
+
+    @Override
+    public Operator start(Execution execution) {
+        return new GroupedTopRowsOperator(execution);
+    }
+
+    private final class GroupedTopRowsOperator implements Operator {
+        private final Execution execution;
+        private final TableAccess access = topRows.access();
+        private final long limit;
+        private final List<Operator> groupReaders = new ArrayList<>();
+        private @Nullable Operator wholeGroupReader;
+        private boolean hasLargeGroups;
+
+        GroupedTopRowsOperator(Execution execution) {
+            this.execution = execution;
+            this.limit = topRows.window().evaluate(execution.getContext()).end();
+        }
+
+        @Override
+        public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+            KeyCondition condition = keys == null
+                    ? access.evaluateAccessPath(execution.getContext())
+                    : access.createLookup(keys, execution.getContext());
+            if (limit > TopRowsNode.MAX_LIMIT
+                    || !(condition instanceof KeyCondition.Equal equal
+                            && equal.columns().containsAll(groupColumns))) {
+                return loadWholeGroups(keys, timestamp);
+            }
+            return Cursors.defer(Cursors.EMPTY, () -> loadGroups(keys, equal, timestamp));
+        }
+
+        private UpdateCursor loadGroups(@Nullable List<Row> keys, KeyCondition.Equal condition, long timestamp) {
+            if (wholeGroupReader != null) {
+                return loadWholeGroups(keys, timestamp);
+            }
+            if (!hasLargeGroups && condition.keys().size() > MAX_UNPROBED_GROUP_COUNT) {
+                List<Update> rows = Cursors.tryCollect(
+                        loadWholeGroups(keys, timestamp),
+                        Math.min(1 << 18, condition.keys().size() * (MAX_SMALL_GROUP_ROW_COUNT + limit)));
+                if (rows != null) {
+                    return UpdateCursor.of(rows);
+                }
+                wholeGroupReader = null;
+                hasLargeGroups = true;
+            }
+            List<Operator> readers = condition.keys().stream()
+                    .map(key ->
+                            topRows.start(execution, new KeyCondition.Equal(condition.columns(), Set.of(key)), limit))
+                    .toList();
+            if (execution.isLive()) {
+                groupReaders.addAll(readers);
+            }
+            return openAll(readers, reader -> reader.load(null, timestamp));
+        }
+
+        private UpdateCursor loadWholeGroups(@Nullable List<Row> keys, long timestamp) {
+            if (wholeGroupReader == null) {
+                wholeGroupReader = ScanNode.createForRows(access).start(execution);
+            }
+            return wholeGroupReader.load(keys, timestamp);
+        }
+
+        @Override
+        public UpdateCursor advance(long afterTimestamp, long timestamp) {
+            List<Operator> readers = new ArrayList<>(groupReaders);
+            if (wholeGroupReader != null) {
+                readers.add(wholeGroupReader);
+            }
+            return openAll(readers, reader -> reader.advance(afterTimestamp, timestamp));
+        }
+
+        private UpdateCursor openAll(List<Operator> readers, Function<Operator, UpdateCursor> opener) {
+            Iterator<Operator> unopened = readers.iterator();
+            Deque<UpdateCursor> opened = new ArrayDeque<>();
+            return Cursors.flatten(
+                    () -> {
+                        while (opened.size() < READ_AHEAD_GROUP_COUNT && unopened.hasNext()) {
+                            opened.add(opener.apply(unopened.next()));
+                        }
+                        return opened.poll();
+                    },
+                    () -> opened.forEach(UpdateCursor::close));
+        }
+    }
+}

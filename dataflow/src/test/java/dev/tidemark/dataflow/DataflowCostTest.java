@@ -1,0 +1,222 @@
+package dev.tidemark.dataflow;
+
+import static dev.tidemark.dataflow.TestPlans.INDEXED;
+import static dev.tidemark.dataflow.TestPlans.UNINDEXED;
+import static dev.tidemark.dataflow.TestPlans.addUpdates;
+import static dev.tidemark.dataflow.TestPlans.createCall;
+import static dev.tidemark.dataflow.TestPlans.createColumn;
+import static dev.tidemark.dataflow.TestPlans.createConstant;
+import static dev.tidemark.dataflow.TestPlans.createJoin;
+import static dev.tidemark.dataflow.TestPlans.createScan;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.function.ResolvedCall;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.SortKey;
+import dev.tidemark.sql.view.LinearPlan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The reads and the memory that plans need, counted rather than timed. */
+class DataflowCostTest {
+    private static final int ROW_COUNT = 20_000;
+    private static final long MEMORY_LIMIT_BYTES = 6 << 20;
+
+    private final FakeDatabase database = new FakeDatabase(TestPlans.CATALOG, 1);
+    private final MemoryPool pool = new MemoryPool(1L << 30);
+
+    @BeforeEach
+    void insertRows() {
+        for (long id = 0; id < ROW_COUNT; id++) {
+            database.upsertRow(INDEXED, Row.of(id, id / 2, id % 7, id));
+            database.upsertRow(UNINDEXED, Row.of(id, id, id % 7, id));
+        }
+    }
+
+    @Test
+    void primaryKeyReadHasNoFilterAndPassesItsRowThrough() {
+        Plan plan = new Plan.Project(
+                TestPlans.createEqualityScan(
+                        INDEXED, 0, List.of(5L), new Expression.Not(new Expression.IsNull(createColumn(1)))),
+                List.of(new Expression.Tuple(LinearPlan.createColumns(TestPlans.TYPES), SqlType.RECORD)));
+        Row output = TestPlans.queryRows(plan, database).keySet().iterator().next();
+
+        ReadSpec expected = ReadSpec.of(INDEXED, new KeyCondition.Equal(List.of(0), Set.of(KeyCodec.encode(5L))));
+        assertThat(database.getReads()).containsExactly(expected);
+        assertThat(DataflowPlan.compile(plan, TestPlans.CATALOG).getInitialReads(StatementContext.EMPTY))
+                .containsExactly(expected);
+        assertThat(output.get(0)).isSameAs(database.listRows(INDEXED, 0).get(5));
+    }
+
+    @Test
+    void joinKeysNarrowTheScanBelowAnAggregate() {
+        Plan counts = new Plan.Aggregate(createScan(INDEXED), List.of(createColumn(1)), List.of(createCall("count")));
+        Plan plan =
+                createJoin(Plan.JoinKind.LEFT, TestPlans.createEqualityScan(UNINDEXED, 0, List.of(3L)), 1, counts, 0);
+
+        assertThat(TestPlans.queryRows(plan, database)).containsOnlyKeys(Row.of(3L, 3L, 3L, 3L, 3L, 2L));
+        assertThat(database.getReads().getLast().condition())
+                .isEqualTo(new KeyCondition.Equal(List.of(1), Set.of(KeyCodec.encode(3L))));
+    }
+
+    @Test
+    void aggregatesAndExtremesRunOnTheReplicas() {
+        Plan plan = new Plan.Aggregate(
+                createScan(UNINDEXED),
+                List.of(),
+                List.of(createCall("min", createColumn(3)), createCall("count"), createCall("max", createColumn(1))));
+
+        assertThat(TestPlans.queryRows(plan, database)).containsOnlyKeys(Row.of(0L, (long) ROW_COUNT, ROW_COUNT - 1L));
+        assertThat(database.getReturnedRowCount()).isLessThan(50);
+    }
+
+    @Test
+    void advanceReadsInProportionToTheChanges() {
+        Plan join = createJoin(Plan.JoinKind.INNER, createScan(UNINDEXED), 1, createScan(INDEXED), 1);
+        List<Plan> plans = List.of(
+                join,
+                createJoin(Plan.JoinKind.ANTI, createScan(INDEXED), 3, createScan(UNINDEXED), 3),
+                new Plan.Aggregate(join, List.of(createColumn(2)), List.of(createCall("max", createColumn(3)))),
+                new Plan.TopK(
+                        createScan(INDEXED),
+                        List.of(2),
+                        List.of(new SortKey(3, true, true)),
+                        createConstant(2L),
+                        null));
+        for (Plan plan : plans) {
+            try (Dataflow dataflow = startLive(plan)) {
+                database.beginTransaction();
+                database.upsertRow(INDEXED, Row.of(1L, 9L, 1L, database.getTimestamp()));
+                database.upsertRow(UNINDEXED, Row.of(1L, 8L, 1L, database.getTimestamp()));
+                long rowCountBefore = database.getReturnedRowCount();
+                dataflow.advance(database.getTimestamp()).drain(_ -> {});
+                assertThat(database.getReturnedRowCount() - rowCountBefore).isLessThan(20);
+            }
+        }
+    }
+
+    @Test
+    void claimingJobsReadsOnlyTheHeadOfTheQueue() {
+        Plan plan = new Plan.TopK(
+                createScan(INDEXED), List.of(), List.of(new SortKey(1, false, false)), createConstant(1L), null);
+        try (Dataflow dataflow = startLive(plan)) {
+            assertThat(database.getReads().getLast().condition()).isInstanceOf(KeyCondition.Range.class);
+            database.beginTransaction();
+            LongStream.range(0, 200).forEach(id -> database.deleteRow(INDEXED, Row.of(id)));
+
+            assertThat(addUpdates(new HashMap<>(), dataflow.advance(1)))
+                    .isEqualTo(Map.of(Row.of(0L, 0L, 0L, 0L), -1L, Row.of(200L, 100L, 4L, 200L), 1L));
+            assertThat(database.getReturnedRowCount()).isLessThan(1000);
+        }
+    }
+
+    @Test
+    void firstRowsOfLargeGroupsAreTrackedOneGroupAtATime() {
+        Plan groups = TestPlans.createEqualityScan(
+                INDEXED, 2, LongStream.range(0, 7).boxed().toList());
+        try (Dataflow dataflow = startLive(
+                new Plan.TopK(groups, List.of(2), List.of(new SortKey(3, false, false)), createConstant(1L), null))) {
+            assertThat(database.getReturnedRowCount()).isLessThan(ROW_COUNT / 2);
+            database.beginTransaction();
+            database.deleteRow(INDEXED, Row.of(2L));
+            database.deleteRow(INDEXED, Row.of(ROW_COUNT - 1L));
+
+            assertThat(addUpdates(new HashMap<>(), dataflow.advance(1)))
+                    .isEqualTo(Map.of(Row.of(2L, 1L, 2L, 2L), -1L, Row.of(9L, 4L, 2L, 9L), 1L));
+        }
+    }
+
+    @Test
+    void largeIndexedJoinStaysWithinItsMemoryLimit() {
+        database.setLimits(new DataflowLimits(pool, MEMORY_LIMIT_BYTES, 1000, 1000, 8, 1, 1));
+        try (Dataflow dataflow =
+                startLive(createJoin(Plan.JoinKind.SEMI, createScan(INDEXED), 1, createScan(UNINDEXED), 0))) {
+            database.beginTransaction();
+            database.deleteRow(UNINDEXED, Row.of(3L));
+
+            assertThat(addUpdates(new HashMap<>(), dataflow.advance(1)))
+                    .isEqualTo(Map.of(Row.of(6L, 3L, 6L, 6L), -1L, Row.of(7L, 3L, 0L, 7L), -1L));
+        }
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void unindexedJoinPastTheMemoryLimitFailsWith53200() {
+        database.setLimits(new DataflowLimits(pool, MEMORY_LIMIT_BYTES, 1000, 1000, 8, 1, 1));
+        Plan plan = createJoin(Plan.JoinKind.INNER, createScan(UNINDEXED), 3, createScan(UNINDEXED), 3);
+
+        assertThatThrownBy(() -> TestPlans.queryRows(plan, database))
+                .isInstanceOfSatisfying(
+                        SqlException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.OUT_OF_MEMORY));
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void limitStopsAnEndlessSeries() {
+        ResolvedCall series = Functions.BUILT_IN.resolveSetFunction(
+                "generate_series", List.of(createConstant(1L), createConstant(Long.MAX_VALUE)));
+        Plan numbers = new Plan.FlatMap(
+                new Plan.Values(List.of(List.of()), List.of()),
+                series.function(),
+                series.arguments(),
+                false,
+                List.of(SqlType.INT8));
+
+        assertThat(TestPlans.queryRows(
+                        new Plan.TopK(numbers, List.of(), List.of(), createConstant(2L), createConstant(5L)), database))
+                .containsOnlyKeys(Row.of(6L), Row.of(7L));
+    }
+
+    @Test
+    void ordinalsAreUniqueAndRetractedWithTheirRows() {
+        Plan plan = new Plan.Ordinal(new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2))), null);
+        try (Dataflow dataflow =
+                DataflowPlan.compile(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE)) {
+            Map<Row, Long> rows = addUpdates(new HashMap<>(), dataflow.hydrate(0));
+            database.beginTransaction();
+            LongStream.range(0, 100).forEach(id -> database.upsertRow(UNINDEXED, Row.of(id, id, 99L, id)));
+            addUpdates(rows, dataflow.advance(1));
+
+            assertThat(rows.values()).containsOnly(1L);
+            assertThat(rows.keySet().stream().map(row -> row.get(1)).distinct()).hasSize(ROW_COUNT);
+            assertThat(rows.keySet()).filteredOn(row -> row.getLong(0) == 99).hasSize(100);
+        }
+    }
+
+    @Test
+    void errorsOfManyRowsAreSummarizedAndStillRetracted() {
+        Expression failure =
+                new Expression.Raise(SqlError.of(SqlState.CHECK_VIOLATION, "failed"), createColumn(0), SqlType.INT8);
+        try (Dataflow dataflow = startLive(new Plan.Project(createScan(UNINDEXED), List.of(failure)))) {
+            assertThat(dataflow.getErrors().getDistinctCount()).isBetween(1, 2000);
+            database.beginTransaction();
+            database.listRows(UNINDEXED, 0).forEach(row -> database.deleteRow(UNINDEXED, row));
+            dataflow.advance(1).drain(_ -> {});
+
+            assertThat(dataflow.getErrors().isEmpty()).isTrue();
+        }
+    }
+
+    private Dataflow startLive(Plan plan) {
+        Dataflow dataflow = DataflowPlan.compile(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE);
+        dataflow.hydrate(database.getTimestamp()).drain(_ -> {});
+        return dataflow;
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tidemark.dataflow;
+
+import static dev.tidemark.dataflow.TestPlans.INDEXED;
+import static dev.tidemark.dataflow.TestPlans.UNINDEXED;
+import static dev.tidemark.dataflow.TestPlans.createCall;
+import static dev.tidemark.dataflow.TestPlans.createColumn;
+import static dev.tidemark.dataflow.TestPlans.createConstant;
+import static dev.tidemark.dataflow.TestPlans.createScan;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.Plan;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What materialized views store, and what reading them costs. */
+class ViewStorageTest {
+    private static final int ROW_COUNT = 1000;
+    private static final Plan JOIN =
+            TestPlans.createJoin(Plan.JoinKind.INNER, createScan(UNINDEXED), 1, createScan(INDEXED), 0);
+
+    private final FakeDatabase database = new FakeDatabase(TestPlans.CATALOG, 1);
+    private final ViewFixture views = new ViewFixture(database);
+
+    @BeforeEach
+    void insertRows() {
+        for (long id = 0; id < ROW_COUNT; id++) {
+            database.upsertRow(INDEXED, Row.of(id, id, id % 4, id));
+            database.upsertRow(UNINDEXED, Row.of(id, id, id % 4, id));
+        }
+    }
+
+    @Test
+    void readOfJoinAggregateCostsItsGroupsAndTheLag() {
+        int id = views.createView(new Plan.Aggregate(JOIN, List.of(createColumn(2)), List.of(createCall("count"))));
+        views.maintainCopies(() -> true, false);
+        database.beginTransaction();
+        database.deleteRow(INDEXED, Row.of(0L));
+
+        long rowCountBefore = database.getReturnedRowCount();
+        assertThat(queryRows(views.getView(id).plan()))
+                .containsOnlyKeys(Row.of(0L, 249L), Row.of(1L, 250L), Row.of(2L, 250L), Row.of(3L, 250L));
+        assertThat(database.getReturnedRowCount() - rowCountBefore).isLessThan(10);
+    }
+
+    @Test
+    void readByKeyDoesNotRepeatTheChangesOfASweep() {
+        int id = views.createView(JOIN);
+        views.maintainCopies(() -> true, false);
+        database.beginTransaction();
+        LongStream.range(1, ROW_COUNT).forEach(key -> database.deleteRow(UNINDEXED, Row.of(key)));
+
+        long rowCountBefore = database.getReturnedRowCount();
+        Expression byKey = new Expression.Comparison(ComparisonOperator.EQUAL, createColumn(1), createConstant(0L));
+        assertThat(queryRows(new Plan.Filter(views.getView(id).plan(), byKey))).hasSize(1);
+        assertThat(database.getReturnedRowCount() - rowCountBefore).isLessThan(10);
+    }
+
+    @Test
+    void readOfMinAndMaxCostsOneRowPerGroup() {
+        LongStream.range(ROW_COUNT, 10 * ROW_COUNT)
+                .forEach(id -> database.upsertRow(UNINDEXED, Row.of(id, id, id % 4, id)));
+        List<AggregateCall> calls =
+                List.of(createCall("max", createColumn(3)), createCall("count"), createCall("min", createColumn(3)));
+        int id = views.createView(new Plan.Aggregate(createScan(UNINDEXED), List.of(createColumn(2)), calls));
+
+        assertThat(queryRows(views.getView(id).plan())).hasSize(4).containsKey(Row.of(1L, 9997L, 2500L, 1L));
+        assertThat(database.getReturnedRowCount()).isLessThan(100);
+    }
+
+    @Test
+    void errorOfAViewIsRetractedWithItsRow() {
+        Expression quotient = Functions.BUILT_IN.resolveOperator("/", createConstant(1L), createColumn(3));
+        List<AggregateCall> calls = List.of(createCall("sum", quotient));
+        List<Plan> plans = Stream.of(createScan(UNINDEXED), JOIN)
+                .map(input -> views.getView(views.createView(new Plan.Aggregate(input, List.of(), calls)))
+                        .plan())
+                .toList();
+        views.maintainCopies(() -> true, false);
+        plans.forEach(plan -> assertThatThrownBy(() -> queryRows(plan)).hasMessage("division by zero"));
+
+        database.beginTransaction();
+        database.deleteRow(UNINDEXED, Row.of(0L));
+        plans.forEach(plan -> assertThat(queryRows(plan)).containsOnlyKeys(Row.of(1L)));
+        views.maintainCopies(() -> true, false);
+        long rowCountBefore = database.getReturnedRowCount();
+        assertThat(queryRows(plans.getLast())).containsOnlyKeys(Row.of(1L));
+        assertThat(database.getReturnedRowCount() - rowCountBefore).isLessThan(10);
+    }
+
+    @Test
+    void droppingViewsRemovesTheirStorage() {
+        int join = views.createView(JOIN);
+        int local = views.createView(new Plan.Aggregate(createScan(INDEXED), List.of(createColumn(2)), List.of()));
+        assertThat(database.getCatalog().getTable(UNINDEXED).indexes()).hasSize(1);
+        assertThat(database.getCatalog().getTable(INDEXED).accumulations()).hasSize(1);
+
+        views.dropView(join);
+        views.dropView(local);
+        assertThat(database.getCatalog().tables()).containsAllEntriesOf(TestPlans.CATALOG.tables());
+        assertThat(database.getCatalog().tables().values()).noneMatch(table -> table.kind() == TableKind.ACCUMULATION);
+    }
+
+    @Test
+    void viewOfTheCurrentTimeIsRefused() {
+        assertThatThrownBy(() -> views.createView(new Plan.Project(createScan(INDEXED), List.of(Intrinsics.NOW))))
+                .hasMessageContaining("now()");
+    }
+
+    private Map<Row, Long> queryRows(Plan plan) {
+        return TestPlans.queryRows(Optimizer.replan(plan, database.getCatalog()), database);
+    }
+}

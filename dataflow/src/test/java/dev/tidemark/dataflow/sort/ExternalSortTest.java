@@ -1,0 +1,43 @@
+package dev.tidemark.dataflow.sort;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.MemoryPool;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ExternalSortTest {
+    @Test
+    void spilledRunsMergeInOrderAndReleaseTheirMemory() {
+        Random random = new Random(1);
+        List<Update> input = Stream.generate(
+                        () -> new Update(Row.of(random.nextLong(), "padding"), 1 + random.nextInt(2)))
+                .limit(50_000)
+                .toList();
+        MemoryPool pool = new MemoryPool(1 << 20);
+        DataflowLimits limits = new DataflowLimits(pool, 1 << 20, 1, 1, 1, 1, 1 << 19);
+
+        List<Update> output = new ArrayList<>();
+        new ExternalSort(new RowOrder(List.of(new SortKey(0, true, true))), limits)
+                .sort(UpdateCursor.of(input))
+                .drain(output::add);
+
+        assertThat(output)
+                .isEqualTo(input.stream()
+                        .sorted(Comparator.<Update>comparingLong(
+                                        update -> update.row().getLong(0))
+                                .reversed())
+                        .toList());
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+}
