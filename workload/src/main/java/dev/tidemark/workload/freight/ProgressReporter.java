@@ -10,7 +10,6 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -26,7 +25,6 @@ final class ProgressReporter implements AutoCloseable {
     private final Violations violations;
     private final PrintWriter csv;
     private int second;
-    private int printedViolationCount;
 
     ProgressReporter(LatencyRecorder recorder, ClientCounters counters, Violations violations, @Nullable Path csvFile)
             throws IOException {
@@ -70,10 +68,6 @@ final class ProgressReporter implements AutoCloseable {
                 counts.retries(),
                 counts.unknownOutcomes(),
                 violations.getTotalCount());
-        List<String> messages = violations.getMessages();
-        messages.subList(printedViolationCount, messages.size())
-                .forEach(message -> System.err.println("VIOLATION " + message));
-        printedViolationCount = messages.size();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tidemark.workload.history;
 
 import dev.tidemark.workload.fault.FaultResult;
+import dev.tidemark.workload.load.LatencySummary;
 import dev.tidemark.workload.load.Report;
 import java.io.PrintStream;
 import java.util.List;
@@ -19,6 +20,7 @@ public record HistoryReport(
         long seed,
         long checkedStatements,
         Map<String, Long> operations,
+        Map<String, LatencySummary> latencies,
         List<FaultResult> faults,
         long longestStallMillis,
         Map<String, Long> violationCounts,
@@ -38,6 +40,8 @@ public record HistoryReport(
                 .computeIfAbsent(key.substring(0, key.indexOf('.')), _ -> new StringJoiner(", "))
                 .add(key.substring(key.indexOf('.') + 1) + ": " + count));
         endingsByKind.forEach((kind, endings) -> output.printf("%-20s %s%n", kind, endings));
+        output.printf("%n%s%n", LatencySummary.HEADER);
+        latencies.forEach((kind, summary) -> output.println(summary.formatRow(kind)));
         FaultResult.printSummary(faults, output);
         violationCounts.forEach((check, count) -> output.printf("Check %s failed %d times%n", check, count));
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.workload.history;
 
+import com.google.common.base.Ascii;
 import dev.tidemark.workload.client.Dialect;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.Outcome;
@@ -13,6 +14,7 @@ import dev.tidemark.workload.history.Operation.Kind;
 import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -20,6 +22,8 @@ import java.util.stream.Stream;
 
 /** Sends operations once each, resolves their outcomes, and records them as events. Confined to one thread. */
 final class HistorySession implements AutoCloseable {
+    private static final Duration SLOW_OPERATION_THRESHOLD = Duration.ofSeconds(10);
+    private static final int MAX_LOGGED_LENGTH = 500;
     private static final String COMMIT_NOTICE_PREFIX = "committed at timestamp ";
     private static final String COMMIT_TIMESTAMP = "tidemark.commit_timestamp";
     private static final String READ_TIMESTAMP = "tidemark.read_timestamp";
@@ -41,6 +45,19 @@ final class HistorySession implements AutoCloseable {
 
         Request(Operation operation) {
             this.operation = operation;
+        }
+
+        void recordEnding(String ending) {
+            Duration latency = Duration.ofNanos(System.nanoTime() - sendNanos);
+            run.recordOperation(operation.kind(), ending, latency);
+            if (latency.compareTo(SLOW_OPERATION_THRESHOLD) > 0) {
+                System.err.printf(
+                        "%s slow operation, %s after %d ms: %s%n",
+                        Instant.now(),
+                        ending,
+                        latency.toMillis(),
+                        Ascii.truncate(toString(), MAX_LOGGED_LENGTH, "..."));
+            }
         }
 
         void recordEvent(int index, long timestamp, List<Sql> statements, Response response) {
@@ -86,11 +103,11 @@ final class HistorySession implements AutoCloseable {
         try {
             results = operation.kind().isExplicit() ? sendExplicitTransaction(request) : sendPipeline(request);
         } catch (SQLException e) {
-            run.countOperation(operation.kind(), String.valueOf(e.getSQLState()));
+            request.recordEnding(String.valueOf(e.getSQLState()));
             recordError(request, e);
             return false;
         }
-        run.countOperation(operation.kind(), "ok");
+        request.recordEnding("ok");
         if (operation.kind() == Kind.EXPLICIT_REFUSED) {
             violations.report("missing_refusal", "expected SQLSTATE 25001: %s", request);
         } else if (operation.kind() != Kind.EXPLICIT_ROLLBACK) {

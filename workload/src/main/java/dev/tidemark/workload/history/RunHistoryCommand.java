@@ -144,6 +144,7 @@ public final class RunHistoryCommand implements Callable<Integer> {
                     common.seed,
                     checker.getCheckedStatementCount(),
                     new TreeMap<>(run.counts()),
+                    run.summarizeLatencies(durationSeconds),
                     faults,
                     run.stalls().getLongestStallMillis(),
                     run.violations().getCounts(),

@@ -1,6 +1,7 @@
 package dev.tidemark.workload.load;
 
 import com.google.common.base.Ascii;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -8,10 +9,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Collects failed checks. Keeps a count and the first few messages of each check. Thread-safe. */
+/** Collects failed checks. Counts each check, and keeps and logs its first few messages. Thread-safe. */
 public final class Violations {
     private static final int MAX_MESSAGES_PER_CHECK = 5;
     private static final int MAX_MESSAGE_LENGTH = 6000;
+    private static final int MAX_LOGGED_LENGTH = 300;
 
     private final Map<String, Long> counts = new TreeMap<>();
     private final List<String> messages = new ArrayList<>();
@@ -21,6 +23,7 @@ public final class Violations {
         if (counts.merge(check, 1L, Long::sum) <= MAX_MESSAGES_PER_CHECK) {
             String message = check + ": " + String.format(Locale.ROOT, format, arguments);
             messages.add(Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."));
+            System.err.println(Instant.now() + " violation " + Ascii.truncate(message, MAX_LOGGED_LENGTH, "..."));
         }
     }
 
