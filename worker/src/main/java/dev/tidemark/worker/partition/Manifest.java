@@ -47,7 +47,8 @@ public record Manifest(
             List<Run> runs = runIds.stream().map(directory::openRun).toList();
             return isDelta
                     ? new DeltaLayer(runs, kind, maxTimestamp)
-                    : new RunLayer(runs.getFirst(), minTimestamp, maxTimestamp);
+                    : new RunLayer(
+                            runs.getFirst(), runs.size() > 1 ? runs.getLast() : null, minTimestamp, maxTimestamp);
         }
     }
 

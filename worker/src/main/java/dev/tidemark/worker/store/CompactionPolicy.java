@@ -83,7 +83,7 @@ final class CompactionPolicy {
         for (Layer layer : stored) {
             entryCount += layer.getEntryCount();
             if (layer.getMaxTimestamp() <= horizon.since() && layer instanceof RunLayer runLayer) {
-                discardableCount += runLayer.run().getSummary().obsoleteCount();
+                discardableCount += runLayer.newest().getSummary().tombstoneCount();
             }
         }
         return discardableCount > 0 && discardableCount * GARBAGE_RATIO >= entryCount;

@@ -12,6 +12,9 @@ public abstract class Cursor {
     /** The value length that marks a deleted key. */
     static final int TOMBSTONE = -1;
 
+    /** A frequently updated key has thousands of versions; past this many, a seek is cheaper than stepping over them. */
+    static final int MAX_SEQUENTIAL_SKIPS = 8;
+
     static final byte[] NO_BYTES = new byte[0];
 
     byte[] key = NO_BYTES;
@@ -31,6 +34,25 @@ public abstract class Cursor {
 
     /** Moves to the next entry. It may be called only while the previous move returned true. */
     public abstract boolean next();
+
+    /** Moves to the newest version of the next key. */
+    boolean nextKey() {
+        byte[] skippedKey = copyKey();
+        for (int skipCount = 0; skipCount < MAX_SEQUENTIAL_SKIPS; skipCount++) {
+            if (!next()) {
+                return false;
+            }
+            if (compareKey(skippedKey) != 0) {
+                return true;
+            }
+        }
+        return seek(skippedKey, skippedKey.length, -1);
+    }
+
+    /** Moves to the version of {@code targetKey} that is visible at {@code targetTimestamp}, and returns whether it exists. */
+    final boolean seekVersion(byte[] targetKey, long targetTimestamp) {
+        return seek(targetKey, targetKey.length, targetTimestamp) && compareKey(targetKey) == 0;
+    }
 
     public final byte[] copyKey() {
         return copyKeySuffix(keyLength);

@@ -32,27 +32,26 @@ public record DeltaLayer(List<Run> runs, ValueKind kind, long timestamp) impleme
     }
 
     @Override
-    public Cursor openCursor() {
-        return openCursor(runs, kind instanceof ValueKind.Replacing);
+    public Cursor openCursor(long oldestTimestamp) {
+        return new DeltaCursor(mergeRuns(runs), kind, timestamp, kind instanceof ValueKind.Replacing);
     }
 
     /** Returns a cursor whose values are the summed deltas themselves. */
     public Cursor openDeltaCursor() {
-        return openCursor(runs, false);
+        return new DeltaCursor(mergeRuns(runs), kind, timestamp, false);
     }
 
     /** Returns a cursor at the summed delta of {@code key}, or null if there is none. */
     public @Nullable Cursor findDeltaSum(byte[] key) {
-        Cursor cursor = openSingleKeyCursor(key, Keys.getHash(key, key.length), false);
-        return cursor != null && cursor.seek(key) ? cursor : null;
+        return findSum(key, Keys.getHash(key, key.length), false);
     }
 
     @Override
-    public @Nullable Cursor openCursorForKey(byte[] key, long keyHash, @Nullable Cursor previousCursor) {
-        return openSingleKeyCursor(key, keyHash, kind instanceof ValueKind.Replacing);
+    public @Nullable Cursor findVersion(byte[] key, long keyHash, long readTimestamp, @Nullable Cursor previousCursor) {
+        return readTimestamp < timestamp ? null : findSum(key, keyHash, kind instanceof ValueKind.Replacing);
     }
 
-    private @Nullable Cursor openSingleKeyCursor(byte[] key, long keyHash, boolean resolvesDiffLists) {
+    private @Nullable Cursor findSum(byte[] key, long keyHash, boolean resolvesDiffLists) {
         List<Run> candidates = new ArrayList<>(0);
         for (Run run : runs) {
             if (run.mightContain(key, keyHash)) {
@@ -64,11 +63,8 @@ public record DeltaLayer(List<Run> runs, ValueKind kind, long timestamp) impleme
         }
         // Other keys may have deltas in the omitted runs, so their partial sums must not be resolved.
         Cursor deltas = new SingleKeyCursor(mergeRuns(candidates), key);
-        return new DeltaCursor(deltas, kind, timestamp, resolvesDiffLists);
-    }
-
-    private Cursor openCursor(List<Run> inputs, boolean resolvesDiffLists) {
-        return new DeltaCursor(mergeRuns(inputs), kind, timestamp, resolvesDiffLists);
+        Cursor sum = new DeltaCursor(deltas, kind, timestamp, resolvesDiffLists);
+        return sum.seek(key) ? sum : null;
     }
 
     private static Cursor mergeRuns(List<Run> inputs) {

@@ -8,7 +8,7 @@ public final class DeltaRuns {
 
     /** Writes the sum, per key, of the deltas in {@code unconsolidated}. The caller owns the result. */
     public static Run writeMemtable(RunDirectory directory, KeyspaceOptions options, Memtable unconsolidated) {
-        Cursor sums = new DeltaCursor(unconsolidated.openCursor(), options.kind(), 0, false);
+        Cursor sums = new DeltaCursor(unconsolidated.openCursor(0), options.kind(), 0, false);
         return write(directory, sums, options.getBloomKeyCount(unconsolidated.getEntryCount()));
     }
 

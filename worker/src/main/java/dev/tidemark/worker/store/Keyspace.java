@@ -14,8 +14,7 @@ public final class Keyspace {
     private final RunDirectory directory;
     private final KeyspaceOptions options;
     private final AtomicBoolean compacting = new AtomicBoolean();
-    private Memtable memtable = new Memtable();
-    private Cursor memtableCursor = memtable.openCursor();
+    private Memtable memtable;
     /** Newest first. The first layer is the writable memtable. */
     private volatile List<Layer> layers;
 
@@ -32,6 +31,7 @@ public final class Keyspace {
         this.directory = directory;
         this.options = options;
         this.completeSince = completeSince;
+        this.memtable = new Memtable(options.servesLookUps());
         this.layers =
                 Stream.concat(Stream.of(memtable), immutableLayers.stream()).toList();
     }
@@ -90,7 +90,7 @@ public final class Keyspace {
 
     /** Returns a cursor at the newest version of {@code key} in the writable memtable, if any. Apply thread only. */
     public @Nullable Cursor findUnsealedVersion(byte[] key) {
-        return memtableCursor.seek(key) && memtableCursor.compareKey(key) == 0 ? memtableCursor : null;
+        return memtable.findVersion(key, Keys.getHash(key, key.length), Long.MAX_VALUE, null);
     }
 
     /** Returns the heap that the writable and the sealed memtables occupy. */
@@ -104,8 +104,7 @@ public final class Keyspace {
     /** Starts a new memtable and returns the other layers, which are all immutable. Apply thread only. */
     public synchronized List<Layer> sealMemtable() {
         if (memtable.getEntryCount() > 0) {
-            memtable = new Memtable();
-            memtableCursor = memtable.openCursor();
+            memtable = new Memtable(options.servesLookUps());
             spliceLayers(0, 0, List.of(memtable));
         }
         return layers.subList(1, layers.size());
@@ -149,12 +148,9 @@ public final class Keyspace {
         }
         // A build adds the base layer first, so this order of reads never mistakes another layer for the oldest.
         boolean hasBaseLayer = !isBuilding();
+        discardUnreadableRuns(horizon);
         List<Layer> current = layers;
-        List<Layer> expired = CompactionPolicy.selectExpiredLayers(current, options, horizon);
-        if (!expired.isEmpty()) {
-            replaceLayers(expired, null);
-        }
-        List<Layer> inputs = expired.isEmpty() ? CompactionPolicy.selectInputs(current, options, horizon) : List.of();
+        List<Layer> inputs = CompactionPolicy.selectInputs(current, options, horizon);
         if (inputs.isEmpty() || !hasBaseLayer) {
             compacting.set(false);
             return null;
@@ -170,6 +166,23 @@ public final class Keyspace {
     public synchronized void drop() {
         dropped = true;
         layers.forEach(layer -> directory.release(layer.getRuns()));
+    }
+
+    private synchronized void discardUnreadableRuns(Horizon horizon) {
+        List<Layer> expired = CompactionPolicy.selectExpiredLayers(layers, options, horizon);
+        if (!expired.isEmpty()) {
+            replaceLayers(expired, null);
+        }
+        for (Layer layer : layers) {
+            if (!dropped
+                    && layer instanceof RunLayer stored
+                    && stored.superseded() != null
+                    && stored.maxTimestamp() <= horizon.since()) {
+                replaceLayers(
+                        List.of(layer),
+                        new RunLayer(stored.newest().retain(), null, stored.minTimestamp(), stored.maxTimestamp()));
+            }
+        }
     }
 
     private synchronized void replaceLayers(List<Layer> inputs, @Nullable RunLayer output) {

@@ -3,9 +3,9 @@ package dev.tidemark.worker.store;
 /**
  * The fixed properties of a keyspace.
  *
- * @param hasBloomFilters whether look-ups of whole keys are frequent enough to pay for Bloom filters
+ * @param servesLookUps whether look-ups of whole keys are frequent enough to pay for Bloom filters and hash tables
  */
-public record KeyspaceOptions(ValueKind kind, boolean hasBloomFilters, Retention retention) {
+public record KeyspaceOptions(ValueKind kind, boolean servesLookUps, Retention retention) {
     /** Which versions a keyspace may discard. */
     public enum Retention {
         /** Those that no read at or after {@code since} can see. */
@@ -17,6 +17,6 @@ public record KeyspaceOptions(ValueKind kind, boolean hasBloomFilters, Retention
     }
 
     long getBloomKeyCount(long entryCount) {
-        return hasBloomFilters ? entryCount : 0;
+        return servesLookUps ? entryCount : 0;
     }
 }

@@ -12,15 +12,20 @@ public sealed interface Layer permits Memtable, RunLayer, DeltaLayer {
 
     long getByteCount();
 
+    /** Returns at least the number of keys, and 0 only if there are none. */
     long getEntryCount();
 
     /** Returns the files that hold the layer. */
     List<Run> getRuns();
 
-    /** Returns a cursor over all versions. */
-    Cursor openCursor();
+    /** Returns a cursor over at least the versions that a read at or after {@code oldestTimestamp} can see. */
+    Cursor openCursor(long oldestTimestamp);
 
-    /** Returns a cursor over the versions of {@code key}, and possibly of others, or null if the layer lacks the key. */
+    /**
+     * Returns a cursor at the version of {@code key} that is visible at {@code timestamp}, or null if the layer has none.
+     *
+     * @param previousCursor an earlier result, whose buffers and position may be reused
+     */
     @Nullable
-    Cursor openCursorForKey(byte[] key, long keyHash, @Nullable Cursor previousCursor);
+    Cursor findVersion(byte[] key, long keyHash, long timestamp, @Nullable Cursor previousCursor);
 }

@@ -3,7 +3,7 @@ package dev.tidemark.worker.store;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites adjacent layers as one run, without the versions that its horizon allows it to discard. */
+/** Rewrites adjacent layers as one, without the versions that its horizon allows it to discard. */
 final class LayerMerger {
     private final RunDirectory directory;
     private final KeyspaceOptions options;
@@ -24,16 +24,16 @@ final class LayerMerger {
     /** Merges {@code inputs}, newest first. Tombstones can be discarded only if no older layer exists. */
     RunLayer merge(List<Layer> inputs, boolean includesOldestLayer) {
         long entryCount = inputs.stream().mapToLong(Layer::getEntryCount).sum();
-        try (RunWriter writer = new RunWriter(directory, options.getBloomKeyCount(entryCount))) {
+        try (LayerWriter writer = new LayerWriter(directory, options.getBloomKeyCount(entryCount))) {
             writeVersions(inputs, includesOldestLayer || options.kind() instanceof ValueKind.Additive, writer);
             long minTimestamp = Math.max(inputs.getLast().getMinTimestamp(), expiryTimestamp);
-            return new RunLayer(writer.finish(), minTimestamp, inputs.getFirst().getMaxTimestamp());
+            return writer.finish(minTimestamp, inputs.getFirst().getMaxTimestamp());
         }
     }
 
-    private void writeVersions(List<Layer> inputs, boolean discardsTombstones, RunWriter writer) {
-        MergeCursor versions =
-                new MergeCursor(inputs.stream().map(Layer::openCursor).toList());
+    private void writeVersions(List<Layer> inputs, boolean discardsTombstones, LayerWriter writer) {
+        MergeCursor versions = new MergeCursor(
+                inputs.stream().map(layer -> layer.openCursor(since)).toList());
         OlderLayerSums olderSums = options.kind() instanceof ValueKind.Additive && inputs.size() > 1
                 ? new OlderLayerSums(inputs, options.kind())
                 : null;
@@ -54,6 +54,42 @@ final class LayerMerger {
             do {
                 found = versions.next();
             } while (found && isLastVisible && completedKey.matches(versions));
+        }
+    }
+
+    /** Sends the first version of each key to one run, and the others to a second, which it creates on demand. */
+    private static final class LayerWriter implements AutoCloseable {
+        private final RunDirectory directory;
+        private final RunWriter newest;
+        private @Nullable RunWriter superseded;
+
+        LayerWriter(RunDirectory directory, long bloomKeyCount) {
+            this.directory = directory;
+            this.newest = new RunWriter(directory, bloomKeyCount);
+        }
+
+        void append(Cursor entry, long timestamp) {
+            if (!newest.endsWithKey(entry)) {
+                newest.append(entry, timestamp);
+                return;
+            }
+            if (superseded == null) {
+                superseded = new RunWriter(directory, 0);
+            }
+            superseded.append(entry, timestamp);
+        }
+
+        RunLayer finish(long minTimestamp, long maxTimestamp) {
+            return new RunLayer(
+                    newest.finish(), superseded == null ? null : superseded.finish(), minTimestamp, maxTimestamp);
+        }
+
+        @Override
+        public void close() {
+            newest.close();
+            if (superseded != null) {
+                superseded.close();
+            }
         }
     }
 

@@ -27,7 +27,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 public final class Run {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     static final Codec<Summary> SUMMARY_CODEC = Codec.of(Summary.class);
 
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
@@ -48,11 +48,10 @@ public final class Run {
     /**
      * The statistics of a run.
      *
-     * @param obsoleteCount the number of tombstones and superseded versions
-     * @param bloomWordCount 0 if the run has no Bloom filter
+     *  @param bloomWordCount 0 if the run has no Bloom filter
      */
     public record Summary(
-            long entryCount, long obsoleteCount, int blockCount, int bloomWordCount, Bytes firstKey, Bytes lastKey) {}
+            long entryCount, long tombstoneCount, int blockCount, int bloomWordCount, Bytes firstKey, Bytes lastKey) {}
 
     private Run(long id, Path file, Arena arena, MemorySegment contents) {
         this.id = id;

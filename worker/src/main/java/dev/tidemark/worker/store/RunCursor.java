@@ -19,6 +19,10 @@ final class RunCursor extends Cursor {
         this.blockCount = run.getSummary().blockCount();
     }
 
+    boolean reads(Run other) {
+        return run == other;
+    }
+
     @Override
     boolean seek(byte[] targetKey, int targetLength, long targetTimestamp) {
         if (run.isAfterLastKey(targetKey, targetLength)) {
@@ -61,7 +65,7 @@ final class RunCursor extends Cursor {
         Run.Summary summary = run.getSummary();
         int spannedBlocks = findBlock(upperKey, upperKey.length, Long.MAX_VALUE)
                 - findBlock(lowerKey, lowerKey.length, Long.MAX_VALUE);
-        return 1 + spannedBlocks * (summary.entryCount() - summary.obsoleteCount()) / Math.max(1, blockCount);
+        return 1 + spannedBlocks * summary.entryCount() / Math.max(1, blockCount);
     }
 
     /** Detects ascending look-ups of nearby keys, which need no search of the block index. */

@@ -3,8 +3,14 @@ package dev.tidemark.worker.store;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A layer whose versions are the entries of one run. */
-public record RunLayer(Run run, long minTimestamp, long maxTimestamp) implements Layer {
+/**
+ * A layer in files. Nearly all reads want the newest version of each key, so those are stored apart from the others: a
+ * frequently updated key then costs a read no more than any other, and the history is dropped without a rewrite.
+ *
+ * @param newest one entry for each key
+ * @param superseded the other versions, if there are any
+ */
+public record RunLayer(Run newest, @Nullable Run superseded, long minTimestamp, long maxTimestamp) implements Layer {
     @Override
     public long getMinTimestamp() {
         return minTimestamp;
@@ -17,29 +23,41 @@ public record RunLayer(Run run, long minTimestamp, long maxTimestamp) implements
 
     @Override
     public long getByteCount() {
-        return run.getByteCount();
+        return newest.getByteCount() + (superseded == null ? 0 : superseded.getByteCount());
     }
 
     @Override
     public long getEntryCount() {
-        return run.getSummary().entryCount();
+        return newest.getSummary().entryCount();
     }
 
     @Override
     public List<Run> getRuns() {
-        return List.of(run);
+        return superseded == null ? List.of(newest) : List.of(newest, superseded);
     }
 
     @Override
-    public Cursor openCursor() {
-        return new RunCursor(run);
+    public Cursor openCursor(long oldestTimestamp) {
+        return superseded == null || oldestTimestamp >= maxTimestamp
+                ? new RunCursor(newest)
+                : new MergeCursor(List.of(new RunCursor(newest), new RunCursor(superseded)));
     }
 
     @Override
-    public @Nullable Cursor openCursorForKey(byte[] key, long keyHash, @Nullable Cursor previousCursor) {
-        if (!run.mightContain(key, keyHash)) {
+    public @Nullable Cursor findVersion(byte[] key, long keyHash, long timestamp, @Nullable Cursor previousCursor) {
+        if (!newest.mightContain(key, keyHash)) {
             return null;
         }
-        return previousCursor != null ? previousCursor : openCursor();
+        Cursor cursor = previousCursor instanceof RunCursor reusable && reusable.reads(newest)
+                ? reusable
+                : new RunCursor(newest);
+        if (!cursor.seekVersion(key, Long.MAX_VALUE)) {
+            return null;
+        }
+        if (cursor.timestamp <= timestamp) {
+            return cursor;
+        }
+        cursor = superseded == null ? null : new RunCursor(superseded);
+        return cursor != null && cursor.seekVersion(key, timestamp) ? cursor : null;
     }
 }

@@ -15,6 +15,7 @@ final class RunWriter implements AutoCloseable {
     private static final int BLOCK_BYTES = 768;
 
     private static final int WRITE_BYTES = 256 << 10;
+    private static final int HASH_BATCH_SIZE = 256;
 
     private final RunDirectory directory;
     private final long id;
@@ -23,13 +24,15 @@ final class RunWriter implements AutoCloseable {
     private final ByteWriter metadata = new ByteWriter(BLOCK_BYTES);
     private final long[] bloomWords;
     private final KeyBuffer previousKey = new KeyBuffer();
+    private final long[] pendingHashes = new long[HASH_BATCH_SIZE];
+    private int pendingHashCount;
     private Bytes firstKey = Bytes.EMPTY;
     private long previousTimestamp;
     private long writtenBytes;
     private int blockStart;
     private int blockCount;
     private long entryCount;
-    private long obsoleteCount;
+    private long tombstoneCount;
 
     /** Creates a writer whose Bloom filter is sized for {@code bloomKeyCount} keys; 0 omits the filter. */
     RunWriter(RunDirectory directory, long bloomKeyCount) {
@@ -64,12 +67,16 @@ final class RunWriter implements AutoCloseable {
         if (mismatchIndex >= 0) {
             addKey(entry);
         }
-        obsoleteCount += mismatchIndex < 0 || entry.isTombstone() ? 1 : 0;
+        tombstoneCount += entry.isTombstone() ? 1 : 0;
         previousTimestamp = timestamp;
         entryCount++;
         if (buffer.getLength() - blockStart >= BLOCK_BYTES) {
             finishBlock();
         }
+    }
+
+    boolean endsWithKey(Cursor entry) {
+        return entryCount > 0 && previousKey.matches(entry);
     }
 
     /** Completes the file and returns its run, which the caller owns. */
@@ -78,12 +85,13 @@ final class RunWriter implements AutoCloseable {
             finishBlock();
         }
         writeBuffer(buffer);
+        addPendingHashes();
         for (long word : bloomWords) {
             metadata.writeFixedLong(word);
         }
         Bytes lastKey = Bytes.wrap(previousKey.toByteArray());
         byte[] summary = Run.SUMMARY_CODEC.encode(
-                new Run.Summary(entryCount, obsoleteCount, blockCount, bloomWords.length, firstKey, lastKey));
+                new Run.Summary(entryCount, tombstoneCount, blockCount, bloomWords.length, firstKey, lastKey));
         metadata.writeRaw(summary, 0, summary.length);
         metadata.writeFixedLong(writtenBytes);
         metadata.writeFixedInt(summary.length);
@@ -105,9 +113,20 @@ final class RunWriter implements AutoCloseable {
     private void addKey(Cursor entry) {
         previousKey.copyFrom(entry);
         if (bloomWords.length > 0) {
-            long keyHash = Keys.getHash(entry.key, entry.keyLength);
+            pendingHashes[pendingHashCount++] = Keys.getHash(entry.key, entry.keyLength);
+            if (pendingHashCount == pendingHashes.length) {
+                addPendingHashes();
+            }
+        }
+    }
+
+    /** Each key misses the processor's caches in a large filter. In a loop of their own those misses overlap. */
+    private void addPendingHashes() {
+        for (int index = 0; index < pendingHashCount; index++) {
+            long keyHash = pendingHashes[index];
             bloomWords[BloomFilter.getWordIndex(keyHash, bloomWords.length)] |= BloomFilter.getMask(keyHash);
         }
+        pendingHashCount = 0;
     }
 
     private void startBlock(Cursor entry) {

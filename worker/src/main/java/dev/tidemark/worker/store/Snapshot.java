@@ -3,6 +3,7 @@ package dev.tidemark.worker.store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a keyspace at one timestamp. The caller must hold a {@link RunDirectory.Pin}. Not thread-safe. */
@@ -42,7 +43,7 @@ public final class Snapshot {
         List<Cursor> cursors = new ArrayList<>(layers.size());
         for (Layer layer : layers) {
             if (layer.getMinTimestamp() <= timestamp && layer.getMaxTimestamp() > afterTimestamp) {
-                cursors.add(new VisibleCursor(layer.openCursor(), timestamp));
+                cursors.add(VisibleCursor.open(layer, timestamp));
             }
         }
         if (cursors.size() == 1) {
@@ -71,7 +72,8 @@ public final class Snapshot {
     /** Estimates the number of keys in a range from the block indexes. It ignores the memtables, whose size is bounded. */
     public long estimateKeyCount(byte[] lowerKey, byte[] upperKey) {
         return layers.stream()
-                .flatMap(layer -> layer.getRuns().stream())
+                .flatMap(layer ->
+                        layer instanceof RunLayer stored ? Stream.of(stored.newest()) : layer.getRuns().stream())
                 .mapToLong(run -> new RunCursor(run).estimateKeyCount(lowerKey, upperKey))
                 .sum();
     }
@@ -101,11 +103,10 @@ public final class Snapshot {
         if (layer.getMinTimestamp() > timestamp) {
             return null;
         }
-        Cursor cursor = layer.openCursorForKey(key, keyHash, lookUpCursors[layerIndex]);
-        if (cursor == null) {
-            return null;
+        Cursor version = layer.findVersion(key, keyHash, timestamp, lookUpCursors[layerIndex]);
+        if (version != null) {
+            lookUpCursors[layerIndex] = version;
         }
-        lookUpCursors[layerIndex] = cursor;
-        return cursor.seek(key, key.length, timestamp) && cursor.compareKey(key) == 0 ? cursor : null;
+        return version;
     }
 }

@@ -2,16 +2,21 @@ package dev.tidemark.worker.store;
 
 /** Returns, for each key of one layer, the newest entry at or before a read timestamp. That may be a tombstone. */
 final class VisibleCursor extends Cursor {
-    /** A frequently updated key has thousands of versions; past this many, a seek is cheaper than stepping over them. */
-    private static final int MAX_SEQUENTIAL_SKIPS = 8;
 
     private final Cursor versions;
     private final long readTimestamp;
     private final KeyBuffer skippedKey = new KeyBuffer();
 
-    VisibleCursor(Cursor versions, long readTimestamp) {
+    private VisibleCursor(Cursor versions, long readTimestamp) {
         this.versions = versions;
         this.readTimestamp = readTimestamp;
+    }
+
+    /** Returns a cursor over the entries of {@code layer} that are visible at {@code timestamp}, which it starts at or before. */
+    static Cursor open(Layer layer, long timestamp) {
+        Cursor versions = layer.openCursor(timestamp);
+        boolean hasOnlyVisibleEntries = !(layer instanceof Memtable) && layer.getMaxTimestamp() <= timestamp;
+        return hasOnlyVisibleEntries ? versions : new VisibleCursor(versions, timestamp);
     }
 
     @Override
@@ -21,20 +26,7 @@ final class VisibleCursor extends Cursor {
 
     @Override
     public boolean next() {
-        return skipOlderVersions() && skipNewerVersions();
-    }
-
-    private boolean skipOlderVersions() {
-        skippedKey.copyFrom(versions);
-        for (int skipCount = 0; skipCount < MAX_SEQUENTIAL_SKIPS; skipCount++) {
-            if (!versions.next()) {
-                return false;
-            }
-            if (!skippedKey.matches(versions)) {
-                return true;
-            }
-        }
-        return versions.seek(skippedKey.array, skippedKey.length, -1);
+        return versions.nextKey() && skipNewerVersions();
     }
 
     private boolean skipNewerVersions() {

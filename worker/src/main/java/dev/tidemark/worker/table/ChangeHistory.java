@@ -46,7 +46,7 @@ public record ChangeHistory(Keyspace keyspace) {
             if (layer.getMaxTimestamp() < firstTimestamp || layer.getMinTimestamp() > lastTimestamp) {
                 continue;
             }
-            Cursor cursor = layer instanceof DeltaLayer stage ? stage.openDeltaCursor() : layer.openCursor();
+            Cursor cursor = layer instanceof DeltaLayer stage ? stage.openDeltaCursor() : layer.openCursor(0);
             int timestampLength = layer instanceof DeltaLayer ? 0 : Long.BYTES;
             boolean found = cursor.seek(getSeekKey(layer, position, firstTimestamp));
             for (; found && cursor.getTimestamp() <= lastTimestamp; found = cursor.next()) {

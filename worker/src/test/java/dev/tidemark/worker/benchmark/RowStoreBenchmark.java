@@ -6,9 +6,9 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.worker.PhaseTimer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -36,11 +36,7 @@ public final class RowStoreBenchmark {
     private final List<byte[]> keys = new ArrayList<>();
     private final List<byte[]> rows = new ArrayList<>();
     private final Random random;
-    private final StringBuilder report = new StringBuilder();
-
-    private interface Phase {
-        void run() throws Exception;
-    }
+    private final PhaseTimer timer = new PhaseTimer();
 
     private RowStoreBenchmark(long seed) {
         random = new Random(seed);
@@ -83,26 +79,33 @@ public final class RowStoreBenchmark {
     }
 
     private String runPhases(RowStore store) throws Exception {
-        System.gc();
-        measurePhase(
+        timer.measurePhase(
                 "insert",
                 ROW_COUNT,
                 () -> writeRows(store, IntStream.range(0, ROW_COUNT).boxed().toList()));
-        report.append(" bytes=").append(store.getByteCount() / ROW_COUNT);
+        timer.addFigure("bytes", store.getByteCount() / ROW_COUNT);
         List<Integer> skewed = IntStream.range(0, OPERATION_COUNT)
                 .mapToObj(_ -> drawSkewedIndex())
                 .toList();
-        measurePhase("update", OPERATION_COUNT, () -> writeRows(store, skewed));
-        measurePhase("first-scan", ROW_COUNT, () -> scanRows(store, ROW_COUNT));
-        measurePhase("scan", ROW_COUNT, () -> scanRows(store, ROW_COUNT));
-        measurePhase("get", OPERATION_COUNT, () -> {
-            random.ints(OPERATION_COUNT, 0, ROW_COUNT).forEach(index -> verifyRow(store.openReader(), index));
+        timer.measurePhase("update", OPERATION_COUNT, () -> writeRows(store, skewed));
+        timer.measurePhase("first-scan", ROW_COUNT, () -> scanRows(store, ROW_COUNT));
+        timer.measurePhase("scan", ROW_COUNT, () -> scanRows(store, ROW_COUNT));
+        int[] indexes = random.ints(OPERATION_COUNT, 0, ROW_COUNT).toArray();
+        long expectedHash = Arrays.stream(indexes)
+                .mapToLong(index -> Arrays.hashCode(rows.get(index)))
+                .sum();
+        timer.measurePhase("get", OPERATION_COUNT, () -> {
+            long hash = Arrays.stream(indexes)
+                    .mapToLong(index -> Arrays.hashCode(store.openReader()
+                            .apply(KeyCodec.encode(index * ID_STRIDE).getArray())))
+                    .sum();
+            Verify.verify(hash == expectedHash, "the rows that were read differ");
         });
-        measurePhase("ascending-get", ROW_COUNT, () -> {
+        timer.measurePhase("ascending-get", ROW_COUNT, () -> {
             UnaryOperator<byte[]> reader = store.openReader();
             IntStream.range(0, ROW_COUNT).forEach(index -> verifyRow(reader, index));
         });
-        measurePhase("miss", OPERATION_COUNT, () -> {
+        timer.measurePhase("miss", OPERATION_COUNT, () -> {
             random.longs(OPERATION_COUNT, 0, ROW_COUNT)
                     .forEach(index -> Verify.verify(store.openReader()
                                     .apply(KeyCodec.encode(index * ID_STRIDE + 1)
@@ -110,13 +113,13 @@ public final class RowStoreBenchmark {
                             == null));
         });
         int half = ROW_COUNT / 2;
-        measurePhase("sweep", half, () -> {
+        timer.measurePhase("sweep", half, () -> {
             store.commitStage(keys.subList(0, half), rows.subList(0, half), true);
             store.flush();
         });
-        measurePhase("scan-after-sweep", half, () -> scanRows(store, half));
-        measurePhase("second-scan", half, () -> scanRows(store, half));
-        return report.toString();
+        timer.measurePhase("scan-after-sweep", half, () -> scanRows(store, half));
+        timer.measurePhase("second-scan", half, () -> scanRows(store, half));
+        return timer.getReport();
     }
 
     /** Draws a rank with a probability that is inversely proportional to it, and scatters the ranks over the keys. */
@@ -142,18 +145,5 @@ public final class RowStoreBenchmark {
         Iterator<byte[]> expected = rows.listIterator(ROW_COUNT - expectedCount);
         store.scanRows(row -> Verify.verify(Arrays.equals(row, expected.next()), "a scanned row differs"));
         Verify.verify(!expected.hasNext(), "the scan ended early");
-    }
-
-    private void measurePhase(String name, long rowCount, Phase phase) throws Exception {
-        Duration start = getCpuTime();
-        phase.run();
-        report.append(' ')
-                .append(name)
-                .append('=')
-                .append(getCpuTime().minus(start).toNanos() / rowCount);
-    }
-
-    private static Duration getCpuTime() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 }
