@@ -34,9 +34,12 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Accepts PostgreSQL connections, and serves each on its own virtual thread. */
 public final class Gateway implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
     private static final int ACCEPT_BACKLOG = 4096;
     private static final WriteBufferWaterMark OUTPUT_WATER_MARK = new WriteBufferWaterMark(64 << 10, 256 << 10);
     private static final int MAX_READ_BYTES = 64 << 10;
@@ -147,7 +150,9 @@ public final class Gateway implements AutoCloseable {
         services.registry().startDraining();
         if (!Uninterruptibles.awaitTerminationUninterruptibly(sessionThreads, DRAIN_TIMEOUT)) {
             services.registry().terminateSessions();
-            Uninterruptibles.awaitTerminationUninterruptibly(sessionThreads, TERMINATION_TIMEOUT);
+            if (!Uninterruptibles.awaitTerminationUninterruptibly(sessionThreads, TERMINATION_TIMEOUT)) {
+                LOGGER.warn("some sessions did not end within {} of their cancellation", TERMINATION_TIMEOUT);
+            }
         }
         releaseThreads();
     }

@@ -6,13 +6,16 @@ import io.micrometer.core.instrument.MeterRegistry;
  * The capacity of one gateway. No statement permit is held while its session waits for the client.
  *
  * @param statements the calls that are running on the coordinator; a batch counts once
+ * @param tableFreeQueries the queries that read no table, so that operators can read system views under overload
  * @param streams the COPY and SUBSCRIBE statements that run for as long as their client sends or reads
  * @param memory the blocks that {@link MemoryAccount}s draw on
  */
-public record Admission(CapacityPool statements, CapacityPool streams, CapacityPool memory) {
+public record Admission(
+        CapacityPool statements, CapacityPool tableFreeQueries, CapacityPool streams, CapacityPool memory) {
     /** Enough to fill every replication round, and few enough that no queue behind the gateway reaches a timeout. */
     private static final int MAX_RUNNING_STATEMENTS = 1024;
 
+    private static final int MAX_TABLE_FREE_QUERIES = 256;
     private static final int MAX_RUNNING_STREAMS = 256;
     private static final long MAX_WAIT_MILLIS = 5_000;
     private static final int HEAP_FRACTION_DIVISOR = 4;
@@ -27,6 +30,7 @@ public record Admission(CapacityPool statements, CapacityPool streams, CapacityP
             int maxStatementCount, int memoryBlockCount, long maxWaitMillis, MeterRegistry meters) {
         return new Admission(
                 new CapacityPool("concurrent statements", maxStatementCount, maxWaitMillis, meters),
+                new CapacityPool("concurrent queries without tables", MAX_TABLE_FREE_QUERIES, maxWaitMillis, meters),
                 new CapacityPool("concurrent streams", MAX_RUNNING_STREAMS, maxWaitMillis, meters),
                 new CapacityPool("64 KiB input blocks", memoryBlockCount, maxWaitMillis, meters));
     }

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.Statement;
@@ -49,7 +50,10 @@ final class OpenTransaction {
 
     /** Starts a query and reads its first batch, which is where nearly all the work of most queries is. */
     StatementResult runQuery(Statement statement) {
-        return runAdmitted(Phase.READING, false, () -> {
+        boolean readsTables =
+                statement.planner().apply(resources.coordinator().getCatalog()).readsTables();
+        Admission admission = resources.admission();
+        return runAdmitted(Phase.READING, readsTables ? admission.statements() : admission.tableFreeQueries(), () -> {
             RetainingCursor cursor = new RetainingCursor(transaction.query(statement, getCancellation()));
             try {
                 cursor.readAhead();
@@ -67,7 +71,7 @@ final class OpenTransaction {
 
     /** Probes the keys of several blind writes in one round, before each is buffered. */
     void prefetch(List<Statement> statements) {
-        runAdmitted(Phase.BUFFERING, false, () -> {
+        runAdmitted(Phase.BUFFERING, resources.admission().statements(), () -> {
             transaction.prefetch(statements, getCancellation());
             return statements;
         });
@@ -75,7 +79,7 @@ final class OpenTransaction {
 
     StatementResult buffer(Statement statement) {
         StatementResult result = runAdmitted(
-                Phase.BUFFERING, isStreaming(statement), () -> transaction.buffer(statement, getCancellation()));
+                Phase.BUFFERING, selectPool(statement), () -> transaction.buffer(statement, getCancellation()));
         bufferedCount++;
         return retainResult(result);
     }
@@ -90,9 +94,9 @@ final class OpenTransaction {
     }
 
     CommitReport commit(List<Step> steps, TransactionId lastId) {
-        boolean streaming = !steps.isEmpty() && isStreaming(steps.getLast().statement());
+        CapacityPool pool = selectPool(steps.isEmpty() ? null : steps.getLast().statement());
         long startNanos = System.nanoTime();
-        CommitReport report = runAdmitted(Phase.COMMITTING, streaming, () -> {
+        CommitReport report = runAdmitted(Phase.COMMITTING, pool, () -> {
             try {
                 return transaction.commit(steps, lastId, getCancellation());
             } catch (SqlException | ConnectionClosedException e) {
@@ -123,8 +127,10 @@ final class OpenTransaction {
         }
     }
 
-    private static boolean isStreaming(Statement statement) {
-        return statement.input() instanceof ClientInput input && !input.isComplete();
+    private CapacityPool selectPool(@Nullable Statement write) {
+        return write != null && write.input() instanceof ClientInput input && !input.isComplete()
+                ? resources.admission().streams()
+                : resources.admission().statements();
     }
 
     private StatementResult retainResult(StatementResult result) {
@@ -135,11 +141,9 @@ final class OpenTransaction {
         return resources.activity().getCancellation();
     }
 
-    private <T> T runAdmitted(Phase phase, boolean streaming, Supplier<T> call) {
+    private <T> T runAdmitted(Phase phase, CapacityPool pool, Supplier<T> call) {
         SessionActivity activity = resources.activity();
-        CapacityPool pool = streaming
-                ? resources.admission().streams()
-                : resources.admission().statements();
+
         activity.setPhase(Phase.WAITING_FOR_ADMISSION, null);
         pool.acquire(1);
         try {

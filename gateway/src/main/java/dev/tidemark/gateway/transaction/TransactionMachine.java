@@ -242,6 +242,8 @@ public final class TransactionMachine {
         if (queue.getReadDependentPrefixLength() > 0) {
             throw createReadDependentRefusal();
         }
+        // If a queued statement fails, this BEGIN is skipped.
+        runner.bufferQueue();
         state = State.EXPLICIT;
     }
 

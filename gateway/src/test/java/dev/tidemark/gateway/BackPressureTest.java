@@ -1,0 +1,135 @@
+package dev.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.gateway.admission.Admission;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+
+class BackPressureTest extends GatewayFixture {
+    private static final int MEMORY_BLOCK_COUNT = 64;
+
+    private Gateway startSmallGateway(long maxWaitMillis) {
+        return startGateway(
+                GatewayOptions.createLoopback(2, 0),
+                Admission.create(1, MEMORY_BLOCK_COUNT, maxWaitMillis, new SimpleMeterRegistry()));
+    }
+
+    private WireClient connectTo(Gateway target) {
+        return register(WireClient.connect(target.getPort()));
+    }
+
+    /** Waits until {@code progress} is positive and has stopped growing, and returns it. */
+    private static long waitUntilStalled(LongSupplier progress) {
+        long[] previous = {0};
+        waitUntil(() -> {
+            previous[0] = progress.getAsLong();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            return previous[0] > 0 && previous[0] == progress.getAsLong();
+        });
+        return previous[0];
+    }
+
+    @Test
+    void refusesStatementWithRetryableErrorWhenFull() {
+        Gateway small = startSmallGateway(20);
+        WireClient blocked = connectTo(small)
+                .addMessage('Q', formatUpdate(FakeCoordinator.BLOCKING_KEY))
+                .send();
+        waitUntil(() -> coordinator.blockedCount.get() == 1);
+        WireClient refused = connectTo(small);
+        assertThat(refused.runQuery(formatUpdate(1))).isEqualTo("E(53000) Z(I)");
+        assertThat(refused.queryRow("SELECT count(*) FROM tidemark.statements WHERE phase = 'catching_up'"))
+                .isNotEqualTo("0");
+        coordinator.unblocked.complete(true);
+        blocked.readUntilReady();
+        assertThat(refused.runQuery(formatUpdate(2))).isEqualTo("C(UPDATE 1) Z(I)");
+        assertThat(coordinator.commits).containsExactly("[999]", "[2]");
+    }
+
+    @Test
+    void delaysStatementUntilCapacityIsFree() {
+        Gateway small = startSmallGateway(20_000);
+        connectTo(small)
+                .addMessage('Q', formatUpdate(FakeCoordinator.BLOCKING_KEY))
+                .send();
+        waitUntil(() -> coordinator.blockedCount.get() == 1);
+        WireClient delayed = connectTo(small).addMessage('Q', formatUpdate(1)).send();
+        waitUntil(
+                () -> client.queryRow("SELECT count(*) FROM tidemark.statements WHERE phase = 'waiting_for_admission'")
+                        .equals("1"));
+        coordinator.unblocked.complete(true);
+        assertThat(delayed.readUntilReady()).isEqualTo("C(UPDATE 1) Z(I)");
+    }
+
+    @Test
+    void suspendsQueryOfClientThatStopsReadingWithoutBlockingOthers() {
+        Gateway small = startSmallGateway(20);
+        WireClient slow =
+                connectTo(small).addMessage('Q', formatSelect(1_000_000_000)).send();
+        assertThat(waitUntilStalled(coordinator.producedRowCount::get)).isLessThan(5_000_000);
+        assertThat(connectTo(small).runQuery(formatUpdate(1))).isEqualTo("C(UPDATE 1) Z(I)");
+        slow.sendCancelRequest(small.getPort(), 0);
+        waitUntil(() -> coordinator.openCount.get() == 0);
+        assertThat(slow.readUntilReady()).endsWith("E(57014) Z(I)");
+    }
+
+    @Test
+    void stopsReadingFromClientWhoseStatementIsBlocked() {
+        client.addMessage('Q', formatUpdate(FakeCoordinator.BLOCKING_KEY)).send();
+        int messageCount = 2_000;
+        byte[] ignoredMessage =
+                client.addMessage('d', (Object) new byte[50_000]).takePendingBytes();
+        AtomicLong sentCount = new AtomicLong();
+        CompletableFuture<?> sender = CompletableFuture.runAsync(() -> {
+            for (; sentCount.get() < messageCount; sentCount.incrementAndGet()) {
+                client.addBytes(ignoredMessage).send();
+            }
+        });
+        assertThat(waitUntilStalled(sentCount::get)).isLessThan(messageCount / 2);
+        coordinator.unblocked.complete(true);
+        sender.join();
+        assertThat(client.readUntilReady()).isEqualTo("C(UPDATE 1) Z(I)");
+    }
+
+    @Test
+    void refusesAtomicBatchAboveMemoryLimit() {
+        WireClient large = connectTo(startSmallGateway(20));
+        large.runQuery("SET tidemark.pipeline_mode = atomic");
+        assertThat(large.runPipeline(Collections.nCopies(5_000, formatUpdate(1)).toArray(String[]::new)))
+                .endsWith("E(54000) Z(I)");
+        assertThat(coordinator.commits).isEmpty();
+        assertThat(large.runPipeline(formatUpdate(1))).isEqualTo("C(UPDATE 1) Z(I)");
+    }
+
+    @Test
+    void splitsLongPipelineIntoBoundedRounds() {
+        client.addParse("s", "UPDATE t SET v = $1");
+        for (int index = 0; index < 2_500; index++) {
+            client.addBind("", "s", 1).addExecute("", 0);
+        }
+        assertThat(client.addStatements("SELEC").sync()).endsWith("C(UPDATE 1) E(42601) Z(I)");
+        assertThat(client.getLastMessage())
+                .contains("statements 1 to 2401 at timestamps 101 to 2501", "statement 2501 and all later ones");
+        assertThat(coordinator.commits).hasSize(2_500);
+        assertThat(coordinator.roundCount.get()).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void refusesSessionAboveLimit() {
+        GatewayOptions defaults = GatewayOptions.createLoopback(2, 0);
+        Gateway small = startGateway(
+                new GatewayOptions(2, defaults.listenAddress(), null, false, defaults.initialUser(), 1),
+                Admission.createDefault(meters));
+        WireClient first = connectTo(small);
+        assertThat(openSocket(small).addStartup().readUntilReady()).isEqualTo("E(53300) EOF");
+        first.close();
+        waitUntil(() -> openSocket(small).addStartup().readUntilReady().endsWith("Z(I)"));
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class InterruptTest extends GatewayFixture {
+    private static final String BLOCKING_UPDATE = formatUpdate(FakeCoordinator.BLOCKING_KEY);
+
+    private void startBlockingUpdate(WireClient session) {
+        int blockedCount = coordinator.blockedCount.get();
+        session.addMessage('Q', BLOCKING_UPDATE).send();
+        waitUntil(() -> coordinator.blockedCount.get() > blockedCount);
+    }
+
+    @Test
+    void cancelsStatementThroughAnyGateway() {
+        for (Gateway receiver : List.of(gateway, startSecondGateway())) {
+            startBlockingUpdate(client);
+            client.sendCancelRequest(receiver.getPort(), 0);
+            assertThat(client.readUntilReady()).isEqualTo("E(57014) Z(I)");
+        }
+    }
+
+    @Test
+    void ignoresCancelWithWrongKeyOrWhileIdle() {
+        client.sendCancelRequest(gateway.getPort(), 0);
+        startBlockingUpdate(client);
+        client.sendCancelRequest(gateway.getPort(), 1);
+        coordinator.unblocked.complete(true);
+        assertThat(client.readUntilReady()).isEqualTo("C(UPDATE 1) Z(I)");
+    }
+
+    @Test
+    void timesOutStatementAndStalledCopy() {
+        client.runQuery("SET statement_timeout = '50ms'");
+        assertThat(client.runQuery(BLOCKING_UPDATE)).isEqualTo("E(57014) Z(I)");
+        assertThat(client.getLastMessage()).contains("statement timeout");
+        assertThat(client.runQuery("COPY t FROM STDIN")).isEqualTo("G E(57014) Z(I)");
+        assertThat(client.runQuery("SET statement_timeout = 0;" + formatUpdate(1)))
+                .isEqualTo("C(SET) C(UPDATE 1) Z(I)");
+    }
+
+    @Test
+    void showsAndCancelsStatementOfOtherGateway() {
+        WireClient operator = register(WireClient.connect(startSecondGateway().getPort()));
+        String sessionId = client.getParameter("tidemark.session_id");
+        startBlockingUpdate(client);
+        assertThat(operator.queryRow(
+                        "SELECT session_id, phase, rows_scanned, statement FROM tidemark.statements WHERE node_id = 1"))
+                .isEqualTo(sessionId + ",catching_up,30," + BLOCKING_UPDATE);
+        assertThat(operator.queryRow("SELECT * FROM tidemark.cancel_statement('" + sessionId + "')"))
+                .isEqualTo("t");
+        assertThat(client.readUntilReady()).isEqualTo("E(57014) Z(I)");
+        assertThat(operator.queryRow("SELECT state FROM tidemark.sessions WHERE node_id = 1"))
+                .isEqualTo("idle");
+        assertThat(operator.queryRow("SELECT * FROM tidemark.terminate_session('" + sessionId + "')"))
+                .isEqualTo("t");
+        assertThat(client.readUntilReady()).isEqualTo("E(57P01) EOF");
+    }
+
+    @Test
+    void cancelsQueryOfDisconnectedClient() {
+        client.addMessage('Q', formatSelect(FakeCoordinator.BLOCKING_KEY)).send();
+        waitUntil(() -> coordinator.blockedCount.get() == 1);
+        client.close();
+        waitUntil(() -> coordinator.openCount.get() == 0);
+    }
+
+    @Test
+    void drainsRunningStatementsAndTransactionsBeforeStopping() {
+        WireClient idle = connect();
+        WireClient inTransaction = connect();
+        inTransaction.runQuery("BEGIN;" + formatInsert(1));
+        startBlockingUpdate(client);
+        CompletableFuture<?> stopped = CompletableFuture.runAsync(gateway::close);
+        assertThat(idle.readUntilReady()).isEqualTo("E(57P01) EOF");
+        assertThat(inTransaction.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        coordinator.unblocked.complete(true);
+        assertThat(client.readUntilReady()).isEqualTo("C(UPDATE 1) Z(I)");
+        assertThat(client.readUntilReady()).isEqualTo("E(57P01) EOF");
+        stopped.join();
+    }
+}
