@@ -10,11 +10,16 @@ import java.util.List;
  *
  * @param initialReplicas the members of a new cluster, and afterwards the addresses at which a restarted replica looks
  *     for its peers. A replica that is not a member waits until {@link ReplicatedLog#changeReplicas} adds it.
+ * @param seeds further addresses at which it looks, for when the initial replicas have been replaced
  * @param segmentBytes the size of one preallocated file
  * @param snapshotIntervalSeconds the minimum time between snapshots, which are the points of truncation
  */
 public record LogOptions(
-        Path directory, List<NodeAddress> initialReplicas, int segmentBytes, int snapshotIntervalSeconds) {
+        Path directory,
+        List<NodeAddress> initialReplicas,
+        List<NodeAddress> seeds,
+        int segmentBytes,
+        int snapshotIntervalSeconds) {
     private static final int DEFAULT_SEGMENT_BYTES = 32 << 20;
     private static final int DEFAULT_SNAPSHOT_INTERVAL_SECONDS = 2;
 
@@ -28,7 +33,7 @@ public record LogOptions(
                 snapshotIntervalSeconds);
     }
 
-    public LogOptions(Path directory, List<NodeAddress> initialReplicas) {
-        this(directory, initialReplicas, DEFAULT_SEGMENT_BYTES, DEFAULT_SNAPSHOT_INTERVAL_SECONDS);
+    public LogOptions(Path directory, List<NodeAddress> initialReplicas, List<NodeAddress> seeds) {
+        this(directory, initialReplicas, seeds, DEFAULT_SEGMENT_BYTES, DEFAULT_SNAPSHOT_INTERVAL_SECONDS);
     }
 }

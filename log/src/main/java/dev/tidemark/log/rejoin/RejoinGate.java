@@ -1,6 +1,7 @@
 package dev.tidemark.log.rejoin;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.log.store.EntryId;
@@ -12,7 +13,6 @@ import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -51,12 +51,12 @@ public final class RejoinGate implements AutoCloseable {
     public RejoinGate(
             Transport transport,
             ReplicaStore store,
-            List<NodeAddress> initialReplicas,
+            Iterable<NodeAddress> configuredNodes,
             Supplier<ReplicaReport> localReport) {
         this.transport = transport;
         this.store = store;
         this.localReport = localReport;
-        knownNodes = new LinkedHashSet<>(initialReplicas);
+        knownNodes = Sets.newLinkedHashSet(configuredNodes);
     }
 
     public void start() {

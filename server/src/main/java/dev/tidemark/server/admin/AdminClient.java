@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Calls the nodes of one cluster from an operator's process. */
@@ -37,10 +38,10 @@ public final class AdminClient implements AutoCloseable {
     private final LeaderClient leader;
     private volatile long nodeTimeoutMillis = FIRST_CALL_TIMEOUT_MILLIS;
 
-    /** {@code config} is that of any node. */
-    public AdminClient(NodeConfig config) {
-        transport = config.createTransport(OWN_ADDRESS, 1);
-        leader = new LeaderClient(transport, config::listKnownLogReplicas);
+    /** {@code config} loads that of any node. It is called again to find the leader, because its seeds may change. */
+    public AdminClient(Supplier<NodeConfig> config) {
+        transport = config.get().createTransport(OWN_ADDRESS, 1);
+        leader = new LeaderClient(transport, () -> config.get().listKnownLogReplicas());
     }
 
     /** Calls all {@code targets} at once, and returns the responses of those that answer promptly. */

@@ -29,7 +29,7 @@ final class ClusterTarget extends LocalTarget {
 
     AdminClient connect() {
         return new AdminClient(
-                configFile == null ? getCluster().getNodes().getFirst().loadConfig() : loadConfig(null));
+                () -> configFile == null ? getCluster().getNodes().getFirst().loadConfig() : loadConfig(null));
     }
 
     /** Returns the configuration of one node, which is named by {@code nodeId} or by the configuration file. */

@@ -30,7 +30,7 @@ public final class LocalSupervisor implements AutoCloseable {
 
     public LocalSupervisor(LocalCluster cluster) {
         this.cluster = cluster;
-        this.client = new AdminClient(cluster.getNodes().getFirst().loadConfig());
+        this.client = new AdminClient(() -> cluster.getNodes().getFirst().loadConfig());
     }
 
     public AdminClient getClient() {

@@ -31,7 +31,8 @@ final class LogRole implements ControlledLog, AutoCloseable {
 
     LogRole(NodeConfig config, Path directory, Transport transport, MeterRegistry registry) {
         sequencer = new SequencerService(transport, registry);
-        log = RaftLog.open(new LogOptions(directory, config.initialLogReplicas()), transport, sequencer, registry);
+        log = RaftLog.open(
+                new LogOptions(directory, config.initialLogReplicas(), config.seeds()), transport, sequencer, registry);
         log.awaitClusterId().whenComplete((clusterId, failure) -> {
             if (failure != null) {
                 FailStop.halt("setting 'data-dir' holds another cluster's log; use an empty directory", failure);
