@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedServer implements AutoCloseable {
     private static final long POLL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long RECENT_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RECENT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
     private static final int MAX_INLINE_BYTES = 128 << 10;
     private static final int MAX_RESPONSE_BYTES = 2 << 20;
     private static final int MAX_POLL_COUNT = 4096;

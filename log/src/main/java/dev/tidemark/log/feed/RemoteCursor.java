@@ -145,12 +145,19 @@ final class RemoteCursor implements LogFeed.Cursor {
         return attempt;
     }
 
-    /** Sends outside the lock, because a local replica responds on the calling thread. */
-    private void sendAttempt(@Nullable Attempt attempt) {
-        if (attempt != null) {
-            transport
+    /** A local replica responds on the calling thread, so this runs outside the lock, and loops instead of recursing. */
+    private void sendAttempt(@Nullable Attempt firstAttempt) {
+        Attempt next = firstAttempt;
+        while (next != null) {
+            Attempt attempt = next;
+            CompletableFuture<@Nullable Attempt> successor = transport
                     .call(attempt.replica(), FeedRequest.ENDPOINT, attempt.request(), REQUEST_TIMEOUT_MILLIS)
-                    .whenComplete((response, failure) -> sendAttempt(completeAttempt(attempt, response)));
+                    .handle((response, failure) -> completeAttempt(attempt, response));
+            if (!successor.isDone()) {
+                successor.thenAccept(this::sendAttempt);
+                return;
+            }
+            next = successor.join();
         }
     }
 

@@ -24,7 +24,7 @@ final class LeadershipConfirmer {
     private final Transport transport;
     private final Supplier<@Nullable Leadership> currentLeadership;
     private final Predicate<Request> localConfirmation;
-    private @Nullable CompletableFuture<Leadership> nextRound;
+    private @Nullable CompletableFuture<Boolean> nextRound;
     private boolean isRoundRunning;
 
     record Request(String groupId, long term) {}
@@ -38,49 +38,51 @@ final class LeadershipConfirmer {
         this.localConfirmation = localConfirmation;
     }
 
-    /** Completes once a majority has confirmed, after this call, that no later leader exists. */
-    CompletableFuture<Leadership> confirmLeadership() {
-        CompletableFuture<Leadership> round;
+    /** Completes with true once a majority has confirmed, after this call, that no later leader exists. */
+    CompletableFuture<Boolean> confirmLeadership() {
+        Leadership leadership = findLocallyConfirmedLeadership();
+        if (leadership == null || leadership.getFollowerQuorum() == 0) {
+            return CompletableFuture.completedFuture(leadership != null);
+        }
         synchronized (this) {
             if (isRoundRunning) {
                 nextRound = nextRound != null ? nextRound : new CompletableFuture<>();
                 return nextRound;
             }
             isRoundRunning = true;
-            round = new CompletableFuture<>();
         }
+        CompletableFuture<Boolean> round = new CompletableFuture<>();
         runRound(round);
         return round;
     }
 
-    private void runRound(CompletableFuture<Leadership> round) {
+    /** The state machine hears late that the leader has itself voted in a higher term. */
+    private @Nullable Leadership findLocallyConfirmedLeadership() {
         Leadership leadership = currentLeadership.get();
+        return leadership != null && localConfirmation.test(new Request(leadership.groupId(), leadership.term()))
+                ? leadership
+                : null;
+    }
+
+    private void runRound(CompletableFuture<Boolean> round) {
+        Leadership leadership = findLocallyConfirmedLeadership();
         CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-        if (leadership == null) {
-            outcome.complete(false);
+        outcome.thenAccept(isConfirmed -> {
+            startNextRound();
+            round.complete(isConfirmed);
+        });
+        if (leadership == null || leadership.getFollowerQuorum() == 0) {
+            outcome.complete(leadership != null);
         } else {
             collectConfirmations(leadership, outcome);
         }
-        outcome.thenAccept(isConfirmed -> {
-            startNextRound();
-            if (isConfirmed && leadership != null) {
-                round.complete(leadership);
-            } else {
-                round.completeExceptionally(Leadership.createNotLeaderError(transport.getLocalAddress()));
-            }
-        });
     }
 
     private void collectConfirmations(Leadership leadership, CompletableFuture<Boolean> outcome) {
         Request request = new Request(leadership.groupId(), leadership.term());
         List<NodeAddress> followers = leadership.listFollowers();
         int quorum = leadership.getFollowerQuorum();
-        // The state machine hears late that the leader has itself voted in a higher term.
-        boolean isLocallyConfirmed = localConfirmation.test(request);
-        if (!isLocallyConfirmed || quorum == 0) {
-            outcome.complete(isLocallyConfirmed);
-            return;
-        }
+
         AtomicInteger confirmationCount = new AtomicInteger();
         AtomicInteger refusalCount = new AtomicInteger();
         for (NodeAddress follower : followers) {
@@ -99,7 +101,7 @@ final class LeadershipConfirmer {
     }
 
     private void startNextRound() {
-        CompletableFuture<Leadership> round;
+        CompletableFuture<Boolean> round;
         synchronized (this) {
             round = nextRound;
             nextRound = null;

@@ -2,6 +2,7 @@ package dev.tidemark.log.raft;
 
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.common.base.Verify;
 import com.google.common.net.HostAndPort;
@@ -67,6 +68,11 @@ final class RaftConversions {
                 new Membership(toAddresses(meta.getPeersList()), toAddresses(meta.getOldPeersList())),
                 lastTimestamp,
                 state);
+    }
+
+    /** Tells a heartbeat from a probe, which has empty data and must stay in order with the entries. */
+    static boolean isHeartbeat(AppendEntriesRequest request) {
+        return !request.hasData() && request.getEntriesCount() == 0;
     }
 
     static EntryId getLastEntry(RequestVoteRequest request) {

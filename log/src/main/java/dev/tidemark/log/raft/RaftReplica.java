@@ -83,6 +83,7 @@ final class RaftReplica implements AutoCloseable {
         options.setSnapshotIntervalSecs(parts.options().snapshotIntervalSeconds());
         options.setInitialConf(
                 new Configuration(RaftConversions.toPeers(floor.membership().replicas())));
+        RaftTaskPool.registerGroup(node.getGroupId());
         NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
         Verify.verify(node.init(options), "JRaft cannot start on %s; its log messages give the cause", address);
     }
@@ -129,8 +130,8 @@ final class RaftReplica implements AutoCloseable {
 
     CompletableFuture<Long> readLastTimestamp() {
         CompletableFuture<Boolean> isApplied = applyWaiters.awaitIndex(rpcClient.getAnnouncedCommitIndex());
-        return confirmer.confirmLeadership().thenCombine(isApplied, (leadership, hasApplied) -> {
-            requireLeader(hasApplied);
+        return confirmer.confirmLeadership().thenCombine(isApplied, (isConfirmed, hasApplied) -> {
+            requireLeader(isConfirmed && hasApplied);
             return stateMachine.getLastTimestamp();
         });
     }

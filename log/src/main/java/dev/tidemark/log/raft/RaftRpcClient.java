@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
@@ -19,6 +20,7 @@ import dev.tidemark.transport.Transport;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -29,6 +31,8 @@ import java.util.concurrent.atomic.AtomicReference;
 final class RaftRpcClient implements RpcClient {
     /** Extends the timeout of a request by the time that the queued bytes take at 5 MB/s. */
     private static final int MIN_BYTES_PER_MILLISECOND = 5000;
+    /** Outlasts the longest candidacy, which {@link RaftTimers} ends. */
+    private static final long VOTE_TIMEOUT_MILLIS = 5000;
 
     private final Transport transport;
     private final RejoinGate gate;
@@ -67,26 +71,40 @@ final class RaftRpcClient implements RpcClient {
             case RequestVoteRequest vote when !vote.getPreVote() -> leaderMonitor.recordElection();
             default -> {}
         }
+        // The acknowledgment of a follower that does not lag causes no disk access, so the I/O thread may handle it.
+        boolean isAtTail = request instanceof AppendEntriesRequest append
+                && append.getPrevLogIndex() + append.getEntriesCount() > append.getCommittedIndex();
         boolean isReplication = request instanceof InstallSnapshotRequest
-                || (request instanceof AppendEntriesRequest append
-                        && (append.hasData() || append.getEntriesCount() > 0));
+                || (request instanceof AppendEntriesRequest append && !RaftConversions.isHeartbeat(append));
         Peer peer = peers.computeIfAbsent(
                 endpoint, key -> new Peer(RaftConversions.toAddress(key.toString()), new AtomicLong()));
         RaftMessage message = RaftMessage.encodeMessage((Message) request);
         int sizeBytes = message.body().getLength();
         long transferMillis = peer.inFlightBytes().addAndGet(sizeBytes) / MIN_BYTES_PER_MILLISECOND;
+        long effectiveTimeoutMillis = isReplication
+                ? timeoutMillis + transferMillis
+                : request instanceof RequestVoteRequest ? VOTE_TIMEOUT_MILLIS : RaftNodeOptions.ELECTION_TIMEOUT_MILLIS;
+        AtomicBoolean isRegistered = new AtomicBoolean();
         transport
                 .call(
                         peer.address(),
                         isReplication ? RaftMessage.REPLICATION_ENDPOINT : RaftMessage.ENDPOINT,
                         message,
-                        isReplication ? timeoutMillis + transferMillis : RaftNodeOptions.ELECTION_TIMEOUT_MILLIS)
-                .whenCompleteAsync(
-                        (response, failure) -> {
-                            peer.inFlightBytes().addAndGet(-sizeBytes);
-                            callback.complete(failure == null ? response.decodeMessage() : null, failure);
-                        },
-                        callback.executor());
+                        effectiveTimeoutMillis)
+                .whenComplete((response, failure) -> {
+                    peer.inFlightBytes().addAndGet(-sizeBytes);
+                    Message result = failure == null ? response.decodeMessage() : null;
+                    // JRaft's callback is not reentrant, so it must not run within this method.
+                    if (isAtTail
+                            && isRegistered.get()
+                            && result instanceof AppendEntriesResponse append
+                            && append.getSuccess()) {
+                        callback.complete(result, null);
+                    } else {
+                        callback.executor().execute(() -> callback.complete(result, failure));
+                    }
+                });
+        isRegistered.set(true);
     }
 
     @Override

@@ -11,17 +11,20 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import dev.tidemark.log.rejoin.RejoinGate;
+import dev.tidemark.log.store.EntryId;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the requests of peers to the JRaft node, which may block, so they leave the I/O threads. Entries have a thread
- * of their own, which keeps their order. The server exists only once the rejoin gate has admitted the replica.
+ * Passes the requests of peers to the JRaft node. A request that continues the previous one in the same term touches
+ * only memory, and is handled on the I/O thread. The others may wait for the disk, and go to one of two threads, so that
+ * entries keep their order and do not delay votes and heartbeats.
  */
 final class RaftRpcServer implements AutoCloseable {
     private static final int MAX_QUEUED_REQUEST_COUNT = 1024;
@@ -32,6 +35,10 @@ final class RaftRpcServer implements AutoCloseable {
     private final TruncationLimit truncationLimit;
     private final ExecutorService replicationExecutor = createExecutor("log-replication");
     private final ExecutorService controlExecutor = createExecutor("log-control");
+    /** The replication requests that are queued or being handled. */
+    private final AtomicInteger openRequestCount = new AtomicInteger();
+
+    private volatile EntryId lastReceivedEntry = EntryId.ORIGIN;
 
     RaftRpcServer(NodeImpl node, RejoinGate gate, LeaderMonitor leaderMonitor, TruncationLimit truncationLimit) {
         this.node = node;
@@ -49,18 +56,23 @@ final class RaftRpcServer implements AutoCloseable {
                 response.complete(RaftMessage.encodeMessage(result));
             }
         };
-        boolean isReplication = request instanceof AppendEntriesRequest || request instanceof InstallSnapshotRequest;
-        try {
-            (isReplication && !isHeartbeat(request) ? replicationExecutor : controlExecutor).execute(() -> {
-                try {
-                    Message result = dispatchRequest(request, responder);
-                    if (result != null) {
-                        responder.sendResponse(result);
-                    }
-                } catch (RuntimeException failure) {
-                    response.completeExceptionally(failure);
+        Runnable task = () -> {
+            try {
+                Message result = dispatchRequest(request, responder);
+                if (result != null) {
+                    responder.sendResponse(result);
                 }
-            });
+            } catch (RuntimeException failure) {
+                response.completeExceptionally(failure);
+            }
+        };
+        try {
+            switch (request) {
+                case AppendEntriesRequest append
+                when !RaftConversions.isHeartbeat(append) -> runInOrder(task, recordTail(append));
+                case InstallSnapshotRequest _ -> runInOrder(task, false);
+                default -> controlExecutor.execute(task);
+            }
         } catch (RejectedExecutionException overload) {
             responder.run(new Status(RaftError.EBUSY, "the log replica is stopped or overloaded"));
         }
@@ -70,7 +82,9 @@ final class RaftRpcServer implements AutoCloseable {
     /** Handles a request that only advances the commit index, after the entries that arrived before it. */
     void handleCommitNotice(AppendEntriesRequest request) {
         try {
-            replicationExecutor.execute(() -> dispatchRequest(request, new RpcRequestClosure(null)));
+            runInOrder(
+                    () -> dispatchRequest(request, new RpcRequestClosure(null)),
+                    request.getTerm() == lastReceivedEntry.term());
         } catch (RejectedExecutionException overload) {
             // The next request from the leader carries the commit index too.
         }
@@ -82,8 +96,32 @@ final class RaftRpcServer implements AutoCloseable {
         controlExecutor.close();
     }
 
-    private static boolean isHeartbeat(Message request) {
-        return request instanceof AppendEntriesRequest append && !append.hasData() && append.getEntriesCount() == 0;
+    /** Returns whether {@code request} continues the previous one. */
+    private boolean recordTail(AppendEntriesRequest request) {
+        EntryId previous = lastReceivedEntry;
+        lastReceivedEntry = new EntryId(request.getTerm(), request.getPrevLogIndex() + request.getEntriesCount());
+        return request.getEntriesCount() > 0
+                && previous.equals(new EntryId(request.getTerm(), request.getPrevLogIndex()));
+    }
+
+    private void runInOrder(Runnable task, boolean isNonBlocking) {
+        Runnable countedTask = () -> {
+            try {
+                task.run();
+            } finally {
+                openRequestCount.decrementAndGet();
+            }
+        };
+        if (openRequestCount.getAndIncrement() == 0 && isNonBlocking) {
+            countedTask.run();
+            return;
+        }
+        try {
+            replicationExecutor.execute(countedTask);
+        } catch (RejectedExecutionException overload) {
+            openRequestCount.decrementAndGet();
+            throw overload;
+        }
     }
 
     /** Returns the response, or null if {@code responder} will get it later. */

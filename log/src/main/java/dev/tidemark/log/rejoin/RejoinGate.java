@@ -167,10 +167,10 @@ public final class RejoinGate implements AutoCloseable {
     }
 
     private void finishRejoin() {
-        store.getStateFile().updateState(state -> state.withLostData(false));
-        if (!isOverridden) {
+        if (store.getStateFile().getState().hasLostData() && !isOverridden) {
             store.deleteQuarantinedFiles();
         }
+        store.getStateFile().updateState(state -> state.withLostData(false));
         objection = null;
         hasCaughtUp = true;
     }
