@@ -3,7 +3,6 @@ package dev.tidemark.dataflow;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.sort.ExternalSort;
-import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
@@ -15,9 +14,8 @@ public final class ResultOrdering {
 
     /** Sorts {@code rows} when the first batch is requested, spilling if they are many, and cuts them to the output width. */
     public static UpdateCursor finish(UpdateCursor rows, StatementPlan.Query query) {
-        UpdateCursor sorted = query.order().isEmpty()
-                ? rows
-                : new ExternalSort(new RowOrder(query.order()), DataflowLimits.DEFAULT).sort(rows);
+        UpdateCursor sorted =
+                query.order().isEmpty() ? rows : new ExternalSort(query.order(), DataflowLimits.DEFAULT).sort(rows);
         int width = query.outputWidth();
         return Cursors.create(() -> cutRows(sorted.next(), width), sorted::close);
     }

@@ -144,6 +144,39 @@ class DataflowCostTest {
     }
 
     @Test
+    void limitOverAJoinReadsOnlyTheHeadOfItsOrderedInput() {
+        Plan unclaimed = createJoin(Plan.JoinKind.ANTI, createScan(INDEXED), 0, createScan(UNINDEXED), 0);
+        database.deleteRow(UNINDEXED, Row.of(300L));
+        database.deleteRow(UNINDEXED, Row.of(400L));
+        try (Dataflow dataflow = startLive(
+                new Plan.TopK(unclaimed, List.of(), List.of(new SortKey(1, false, false)), createConstant(1L), null))) {
+            database.beginTransaction();
+            database.upsertRow(UNINDEXED, Row.of(300L, 0L, 0L, 0L));
+
+            assertThat(addUpdates(new HashMap<>(), dataflow.advance(1)))
+                    .isEqualTo(Map.of(Row.of(300L, 150L, 6L, 300L), -1L, Row.of(400L, 200L, 1L, 400L), 1L));
+            assertThat(database.getReturnedRowCount()).isLessThan(ROW_COUNT / 4);
+        }
+    }
+
+    @Test
+    void groupedExtremesAndJoinedCountsAreReducedOnTheReplicas() {
+        Plan extremes = new Plan.Aggregate(
+                createScan(UNINDEXED), List.of(createColumn(2)), List.of(createCall("max", createColumn(3))));
+        Plan join = createJoin(
+                Plan.JoinKind.INNER,
+                new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2))),
+                0,
+                createScan(INDEXED),
+                0);
+
+        assertThat(TestPlans.queryRows(extremes, database)).hasSize(7).containsKey(Row.of(0L, 19_999L));
+        assertThat(TestPlans.queryRows(new Plan.Aggregate(join, List.of(), List.of(createCall("count"))), database))
+                .containsOnlyKeys(Row.of((long) ROW_COUNT));
+        assertThat(database.getReturnedRowCount()).isLessThan(500);
+    }
+
+    @Test
     void largeIndexedJoinStaysWithinItsMemoryLimit() {
         database.setLimits(new DataflowLimits(pool, MEMORY_LIMIT_BYTES, 1000, 1000, 8, 1, 1));
         try (Dataflow dataflow =

@@ -90,6 +90,11 @@ public final class Execution implements AutoCloseable {
         return live;
     }
 
+    /** Returns whether all reads are of committed data, and their results are never retracted. */
+    boolean readsCommittedSnapshot() {
+        return !live && source.servesCommittedHistory();
+    }
+
     /** Like {@link Cursors#mapUpdates}, and checks for cancellation before each update. */
     UpdateCursor mapUpdates(UpdateCursor input, BiConsumer<Update, List<Update>> mapper) {
         return Cursors.mapUpdates(input, environment.getCancellation(), mapper);
@@ -121,7 +126,7 @@ public final class Execution implements AutoCloseable {
     }
 
     /** Returns the approximate heap size of a decoded row and its entry in a collection. */
-    public static long estimateBytes(Row row) {
+    static long estimateBytes(Row row) {
         return 160 + 4L * row.getEncoded().length;
     }
 

@@ -2,15 +2,13 @@ package dev.tidemark.dataflow.operator;
 
 import com.google.common.base.Suppliers;
 import dev.tidemark.core.SqlType;
-import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
-import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.view.AggregateLayout;
 import dev.tidemark.sql.view.ExtremeLookups;
 import dev.tidemark.sql.view.LinearPlan;
@@ -18,6 +16,8 @@ import dev.tidemark.sql.view.ViewFragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Chooses the operators for a plan. */
 public final class NodeCompiler {
@@ -31,18 +31,15 @@ public final class NodeCompiler {
 
     /** Returns a node that loads all rows of {@code plan}. */
     public Node compile(Plan plan) {
-        return compile(plan, List.of(), false);
+        return compile(plan, List.of());
     }
 
+    /** Compiles {@code plan} for loading by {@code keyColumns}, a result of {@link PlanAnalysis#findKeyColumns}. */
     Node compile(Plan plan, List<Integer> keyColumns) {
         return compile(plan, keyColumns, false);
     }
 
-    /**
-     * Compiles {@code plan} for loading by {@code keyColumns}, a result of {@link PlanAnalysis#findKeyColumns}.
-     *
-     * @param inConstant whether an ancestor reads no table
-     */
+    /** {@code inConstant} tells whether an ancestor reads no table. */
     private Node compile(Plan plan, List<Integer> keyColumns, boolean inConstant) {
         boolean startsConstant = !inConstant && PlanAnalysis.isConstant(plan);
         Node node = compileOperator(plan, keyColumns, inConstant || startsConstant);
@@ -50,6 +47,7 @@ public final class NodeCompiler {
     }
 
     private Node compileOperator(Plan plan, List<Integer> keyColumns, boolean constant) {
+        Supplier<Node> input = () -> compile(Plans.getInputs(plan).getFirst(), mapToInput(plan, keyColumns), constant);
         return switch (plan) {
             case Plan.Values values -> ConstantNode.compileValues(values);
             case Plan.Input _ ->
@@ -57,28 +55,28 @@ public final class NodeCompiler {
             case Plan.SystemScan scan -> ConstantNode.compileSystemScan(scan);
             case Plan.Scan scan -> compileScan(scan, keyColumns, ScanNode::createForRows);
             case Plan.Filter filter ->
-                new FilterNode(
-                        compileInput(plan, keyColumns, constant),
-                        filter.predicate(),
-                        plan.types().size());
+                new FilterNode(input.get(), filter.predicate(), plan.types().size());
             case Plan.Project project ->
                 new ProjectNode(
-                        compileInput(plan, keyColumns, constant),
+                        input.get(),
                         project.expressions(),
                         project.input().types().size());
-            case Plan.FlatMap flatMap -> new FlatMapNode(compileInput(plan, keyColumns, constant), flatMap);
+            case Plan.FlatMap flatMap -> new FlatMapNode(input.get(), flatMap);
             case Plan.Ordinal ordinal ->
                 new OrdinalNode(
-                        compileInput(plan, keyColumns, constant),
+                        input.get(),
                         ordinal.sequenceId(),
                         ordinal.input().types().size());
             case Plan.Union union ->
                 new UnionNode(union.inputs().stream()
-                        .map(input -> compile(input, keyColumns, constant))
+                        .map(branch -> compile(branch, keyColumns, constant))
                         .toList());
             case Plan.Join join -> compileJoin(join, keyColumns, constant);
-            case Plan.Aggregate aggregate -> makeResumable(plan, compileAggregate(aggregate, keyColumns, constant));
-            case Plan.TopK topK -> makeResumable(plan, compileTopK(topK, keyColumns, constant));
+            case Plan.Aggregate aggregate -> makeResumable(plan, compileAggregate(aggregate, keyColumns, input));
+            case Plan.TopK topK ->
+                PlanRewrites.pushTopKToScan(topK) instanceof Plan pushed
+                        ? compile(pushed, keyColumns, constant)
+                        : makeResumable(plan, new TopKCompiler(this, catalog, topK).compile(keyColumns, input));
             case Plan.ViewScan scan -> {
                 ViewFragment fragment = catalog.getFragment(scan.fragmentId());
                 Node node = new ViewScanCompiler(this, analysis, scan, fragment).compile(keyColumns);
@@ -90,14 +88,11 @@ public final class NodeCompiler {
     private Node makeResumable(Plan grouping, Node stateful) {
         return new ResumableGroupsNode(stateful, Suppliers.memoize(() -> {
             List<Integer> keyColumns = analysis.findKeyColumns(grouping, PlanAnalysis.listColumns(grouping), false);
-            List<Integer> inputColumns = mapToInput(grouping, keyColumns);
             return new ResumableGroupsNode.Lookup(
-                    compile(Plans.getInputs(grouping).getFirst()), compile(grouping, keyColumns), inputColumns);
+                    compile(Plans.getInputs(grouping).getFirst()),
+                    compile(grouping, keyColumns),
+                    mapToInput(grouping, keyColumns));
         }));
-    }
-
-    private Node compileInput(Plan plan, List<Integer> keyColumns, boolean constant) {
-        return compile(Plans.getInputs(plan).getFirst(), mapToInput(plan, keyColumns), constant);
     }
 
     private static List<Integer> mapToInput(Plan plan, List<Integer> keyColumns) {
@@ -106,9 +101,18 @@ public final class NodeCompiler {
                 .toList();
     }
 
-    private Node compileScan(Plan.Scan scan, List<Integer> keyColumns, Function<TableAccess, Node> reader) {
+    TableAccess createAccess(Plan.Scan scan, List<Integer> keyColumns) {
+        return new TableAccess(
+                catalog.getTable(scan.tableId()),
+                scan.access(),
+                LinearPlan.collapse(scan).getFilter(),
+                keyColumns);
+    }
+
+    /** Returns the node that {@code reader} creates, followed by the scan's filter. */
+    Node compileScan(Plan.Scan scan, List<Integer> keyColumns, Function<TableAccess, Node> reader) {
         Expression filter = LinearPlan.collapse(scan).getFilter();
-        Node rows = reader.apply(new TableAccess(catalog.getTable(scan.tableId()), scan.access(), filter, keyColumns));
+        Node rows = reader.apply(createAccess(scan, keyColumns));
         return filter == null ? rows : new FilterNode(rows, filter, scan.types().size());
     }
 
@@ -120,15 +124,18 @@ public final class NodeCompiler {
                 && keyColumns.getFirst() >= join.left().types().size()) {
             return compile(PlanRewrites.commuteInnerJoin(join), keyColumns, constant);
         }
+        return compileJoinOver(join, constant).apply(compile(join.left(), keyColumns, constant));
+    }
+
+    /** Compiles everything of {@code join} but its left input. */
+    UnaryOperator<Node> compileJoinOver(Plan.Join join, boolean constant) {
+        JoinMatcher matcher = new JoinMatcher(join);
+        Supplier<JoinInput> leftLookup = Suppliers.memoize(
+                () -> compileJoinInput(join.left(), PlanAnalysis.listKeyColumns(join, true), constant));
         JoinInput right = compileJoinInput(join.right(), PlanAnalysis.listKeyColumns(join, false), constant);
-        return new JoinNode(
-                new JoinMatcher(join),
-                compile(join.left(), keyColumns, constant),
-                Suppliers.memoize(
-                        () -> compileJoinInput(join.left(), PlanAnalysis.listKeyColumns(join, true), constant)),
-                right,
-                right.keyPositions().isEmpty() && PlanAnalysis.isSelective(join.right()),
-                PlanAnalysis.isConstant(join.right()));
+        boolean opensRightEarly = right.keyPositions().isEmpty() && PlanAnalysis.isSelective(join.right());
+        boolean rightConstant = PlanAnalysis.isConstant(join.right());
+        return left -> new JoinNode(matcher, left, leftLookup, right, opensRightEarly, rightConstant);
     }
 
     private JoinInput compileJoinInput(Plan plan, List<Integer> joinColumns, boolean constant) {
@@ -143,79 +150,72 @@ public final class NodeCompiler {
                 analysis.isStreaming(plan));
     }
 
-    private Node compileAggregate(Plan.Aggregate aggregate, List<Integer> keyColumns, boolean constant) {
+    private Node compileAggregate(Plan.Aggregate aggregate, List<Integer> keyColumns, Supplier<Node> compiledInput) {
         AggregateLayout layout = AggregateLayout.of(aggregate);
         LinearPlan input = LinearPlan.collapse(aggregate.input());
-        Node additiveRows;
-        if (input.source() instanceof Plan.Scan scan && !isPrimaryKeyScan(scan)) {
-            if (aggregate.keys().isEmpty()
-                    && !ExtremeLookups.listExtremes(aggregate).isEmpty()) {
-                return compile(ExtremeLookups.replaceExtremes(aggregate, rest -> rest), keyColumns, constant);
-            }
-            Expression filter = input.getFilter();
-            List<Expression> keys = input.substituteAll(layout.keys());
-            List<Integer> scanColumns = keyColumns.stream()
-                    .map(keys::get)
-                    .map(Expressions::findColumn)
-                    .toList();
-            additiveRows = ScanNode.createForAccumulation(
-                    new TableAccess(catalog.getTable(scan.tableId()), scan.access(), filter, scanColumns),
-                    new Accumulation(filter, keys, input.substituteAll(layout.sums())));
-            layout = new AggregateLayout(layout.groupWidth(), keys, layout.sums(), layout.outputs());
-        } else {
+        if (!(input.source() instanceof Plan.Scan scan) || isPrimaryKeyScan(scan)) {
             List<Expression> columns = new ArrayList<>(layout.keys());
             columns.add(new Expression.Constant(1L, SqlType.INT8));
             columns.addAll(layout.sums());
-            additiveRows = new ProjectNode(
-                    compileInput(aggregate, keyColumns, constant),
-                    columns,
-                    input.outputs().size());
-        }
-        return new ReduceNode(additiveRows, layout, layout.keys().size(), true);
-    }
-
-    private Node compileTopK(Plan.TopK topK, List<Integer> keyColumns, boolean constant) {
-        Plan pushed = PlanRewrites.pushTopKToScan(topK);
-        if (pushed != null) {
-            return compile(pushed, keyColumns, constant);
-        }
-        int width = topK.types().size();
-        RowWindow window = RowWindow.compile(topK);
-        boolean ungrouped = topK.groupColumns().isEmpty();
-        if (topK.input() instanceof Plan.Scan scan && !isPrimaryKeyScan(scan)) {
-            TableDefinition table = catalog.getTable(scan.tableId());
-            List<SortKey> order = RowOrder.appendColumns(topK.order(), table.primaryKey());
-            Node input = compileScan(scan, keyColumns, access -> {
-                TopRowsNode topRows = new TopRowsNode(access, order, window);
-                if (ungrouped) {
-                    return topRows;
-                }
-                return TableAccess.hasIndexForGroups(
-                                table, topK.groupColumns(), order.getFirst().column())
-                        ? new GroupedTopRowsNode(topRows, topK.groupColumns())
-                        : ScanNode.createForRows(access);
-            });
-            return new TopKNode(
-                    input,
-                    width,
-                    topK.groupColumns(),
-                    order,
-                    window,
-                    ungrouped && topK.order().isEmpty(),
+            Node rows = keyColumns.isEmpty() && aggregate.input() instanceof Plan.Join join && isCountable(join)
+                    ? compileCountedJoin(join)
+                    : compiledInput.get();
+            return new ReduceNode(
+                    new ProjectNode(rows, columns, input.outputs().size()),
+                    layout,
+                    layout.keys().size(),
                     true);
         }
-        return new TopKNode(
-                compileInput(topK, keyColumns, constant),
-                width,
-                topK.groupColumns(),
-                RowOrder.appendColumns(topK.order(), PlanAnalysis.listColumns(topK)),
-                window,
-                ungrouped && topK.order().isEmpty(),
-                false);
+        if (aggregate.keys().isEmpty()
+                && !ExtremeLookups.listExtremes(aggregate).isEmpty()) {
+            return compile(ExtremeLookups.replaceExtremes(aggregate, rest -> rest));
+        }
+        List<Expression> keys = input.substituteAll(layout.keys());
+        List<Integer> scanColumns =
+                keyColumns.stream().map(keys::get).map(Expressions::findColumn).toList();
+        Node additiveRows = ScanNode.createForAccumulation(
+                createAccess((Plan.Scan) input.getFilteredSource(), scanColumns),
+                new Accumulation(input.getFilter(), keys, input.substituteAll(layout.sums())),
+                layout.countExtremeOnlyKeys());
+        return new ReduceNode(
+                additiveRows,
+                new AggregateLayout(layout.groupWidth(), keys, layout.sums(), layout.outputs()),
+                keys.size(),
+                true);
+    }
+
+    /** Returns whether {@code join} is driven by a few columns of a whole table, whose values may well repeat. */
+    private boolean isCountable(Plan.Join join) {
+        if (join.kind() == Plan.JoinKind.FULL || join.left() instanceof Plan.Join left && !isCountable(left)) {
+            return false;
+        }
+        LinearPlan left = LinearPlan.collapse(join.left());
+        List<Integer> columns =
+                left.outputs().stream().map(Expressions::findColumn).toList();
+        return join.left() instanceof Plan.Join
+                || (left.source() instanceof Plan.Scan scan
+                        && !(scan.access() instanceof AccessPath.Equal)
+                        && !columns.contains(-1)
+                        && !columns.containsAll(catalog.getTable(scan.tableId()).primaryKey())
+                        && left.conjuncts().stream().noneMatch(LinearPlan::canFail));
+    }
+
+    /** Lets the replicas merge equal rows of the driving scan, so that the joins see each once, with its count as the diff. */
+    private Node compileCountedJoin(Plan.Join join) {
+        if (join.left() instanceof Plan.Join left) {
+            return compileJoinOver(join, false).apply(compileCountedJoin(left));
+        }
+        LinearPlan left = LinearPlan.collapse(join.left());
+        Node counted = ScanNode.createForAccumulation(
+                createAccess((Plan.Scan) left.getFilteredSource(), List.of()),
+                new Accumulation(left.getFilter(), left.outputs(), List.of()),
+                0);
+        int width = left.outputs().size();
+        return compileJoinOver(join, false).apply(new RepeatRowsNode(counted, width, width));
     }
 
     /** Such a scan reads few rows, and reading them unreduced lets the sequencer re-evaluate the statement. */
-    private boolean isPrimaryKeyScan(Plan.Scan scan) {
+    boolean isPrimaryKeyScan(Plan.Scan scan) {
         return TableAccess.isPrimaryKeyAccess(catalog.getTable(scan.tableId()), scan.access());
     }
 }

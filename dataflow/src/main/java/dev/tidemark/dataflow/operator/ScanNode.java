@@ -30,8 +30,23 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         return new ScanNode(access, access::createSpec);
     }
 
-    /** Returns a scan whose rows the replicas reduce to additive rows. */
-    static ScanNode createForAccumulation(TableAccess access, Accumulation accumulation) {
+    /**
+     * Returns a scan whose rows the replicas reduce to additive rows.
+     *
+     * @param extremeKeyCount the {@link Accumulation#extremeKeyCount} to use in executions that retract no row
+     */
+    static Node createForAccumulation(TableAccess access, Accumulation accumulation, int extremeKeyCount) {
+        ScanNode retractable = createAccumulatingScan(access, accumulation);
+        if (extremeKeyCount == 0) {
+            return retractable;
+        }
+        ScanNode insertOnly = createAccumulatingScan(
+                access,
+                new Accumulation(accumulation.filter(), accumulation.keys(), accumulation.sums(), extremeKeyCount));
+        return execution -> (execution.readsCommittedSnapshot() ? insertOnly : retractable).start(execution);
+    }
+
+    private static ScanNode createAccumulatingScan(TableAccess access, Accumulation accumulation) {
         return new ScanNode(access, (condition, context) -> {
             Accumulation bound = bindAccumulation(accumulation, context);
             return new ReadSpec(
@@ -44,7 +59,8 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         return new Accumulation(
                 unbound.filter() == null ? null : bind.apply(unbound.filter()),
                 unbound.keys().stream().map(bind).toList(),
-                unbound.sums().stream().map(bind).toList());
+                unbound.sums().stream().map(bind).toList(),
+                unbound.extremeKeyCount());
     }
 
     @Override

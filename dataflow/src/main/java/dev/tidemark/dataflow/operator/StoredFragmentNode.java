@@ -22,7 +22,7 @@ record StoredFragmentNode(Node definition, StoredRows stored) implements Node {
     @Override
     public Operator start(Execution execution) {
         Operator computed = definition.start(execution);
-        if (execution.isLive() || !execution.getSource().servesCommittedHistory()) {
+        if (!execution.readsCommittedSnapshot()) {
             return computed;
         }
         return new Operator() {

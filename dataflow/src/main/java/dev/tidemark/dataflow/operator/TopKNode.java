@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param order a total order of the input rows
  * @param unordered whether any rows will do, so that a dataflow that does not advance may take the first that arrive
- * @param ranksErrors whether error rows have all their columns, and are therefore reported only up to the window's end
+ * @param errorRankWidth the number of leading sort keys that error rows certainly have. If there are any, an error is
+ *     reported only if its row sorts before the window's end, because the rows after it may not have been read.
  */
 record TopKNode(
         Node input,
@@ -33,7 +34,7 @@ record TopKNode(
         List<SortKey> order,
         RowWindow window,
         boolean unordered,
-        boolean ranksErrors)
+        int errorRankWidth)
         implements Node {
     @Override
     public Operator start(Execution execution) {
@@ -43,6 +44,15 @@ record TopKNode(
     @Override
     public void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
         input.collectInitialReads(context, reads);
+    }
+
+    private Comparator<Row> createComparator() {
+        RowOrder remainingKeys = new RowOrder(order.subList(errorRankWidth, order.size()));
+        return new RowOrder(order.subList(0, errorRankWidth))
+                .thenComparing((left, right) -> ErrorRows.isError(left, width) || ErrorRows.isError(right, width)
+                        ? Integer.compare(right.getWidth(), left.getWidth())
+                        : remainingKeys.compare(left, right))
+                .thenComparing(Row::getEncoded, Arrays::compareUnsigned);
     }
 
     private static final class Group {
@@ -55,8 +65,7 @@ record TopKNode(
     }
 
     private final class TopKOperator extends GroupingOperator<Group> {
-        private final Comparator<Row> comparator =
-                new RowOrder(order).thenComparing(Row::getEncoded, Arrays::compareUnsigned);
+        private final Comparator<Row> comparator = createComparator();
         private final RowWindow.Bounds bounds;
         private long position;
 
@@ -81,7 +90,7 @@ record TopKNode(
         @Override
         @Nullable
         Row findUngroupedError(Row row) {
-            return !ranksErrors && ErrorRows.isError(row, width) ? widenError(row) : null;
+            return errorRankWidth == 0 && ErrorRows.isError(row, width) ? widenError(row) : null;
         }
 
         /** A row that failed might have displaced any row of its group, so only the group columns remain known. */

@@ -1,7 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.core.Row;
-import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
@@ -9,48 +8,69 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a superset of the first rows of a scan in some order, for a {@link TopKNode} to choose from.
+ * Yields a superset of the first rows of a plan, for a {@link TopKNode} to choose from. The plan's order must start with
+ * columns of the scan that drives it, so that each of its rows sorts where its scanned row does.
  *
- * <p>A dataflow that will not advance simply asks the replicas for the first rows. A live one uses their answer only to
- * choose a <em>cutoff</em> row somewhat past the limit. It then tracks the ordinary selection up to the cutoff, which is a
- * small read set, and moves the cutoff when deletions leave too few rows before it.
+ * <p>It asks the replicas for the scan's first rows, and uses the answer only to choose a <em>cutoff</em> row somewhat past
+ * the limit. It then loads the plan for the ordinary selection up to the cutoff, which is a small read set, and moves the
+ * cutoff while too few rows come out. For a bare scan in a dataflow that will not advance, the answer itself is enough.
  *
- * @param order a total order of the table's rows
+ * @param order columns of the scanned table; a total order if {@code pipeline} is null
+ * @param pipeline builds the plan's operators over the given scan; null for a bare scan
  */
-record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) implements Node {
+record TopRowsNode(
+        TableAccess access,
+        List<SortKey> order,
+        RowWindow window,
+        @Nullable UnaryOperator<Node> pipeline) implements Node {
     /** With a larger limit, replicas would hold too many rows, and the whole selection is read instead. */
     static final long MAX_LIMIT = 100_000;
+
+    private static final int SLACK_GROWTH_FACTOR = 8;
+
+    /** Stands for the next interval in {@link Operator#load}. Operators on the way to the scan treat it as new keys. */
+    private static final List<Row> NEXT_INTERVAL = List.of(Row.EMPTY);
 
     @Override
     public Operator start(Execution execution) {
         long limit = window.evaluate(execution.getContext()).end();
         return limit > MAX_LIMIT
-                ? ScanNode.createForRows(access).start(execution)
+                ? applyPipeline(ScanNode.createForRows(access)).start(execution)
                 : start(execution, access.evaluateAccessPath(execution.getContext()), limit);
     }
 
-    /** Starts an operator for the first {@code limit} of the rows that satisfy {@code condition}. */
+    /** Starts an operator for the first {@code limit} rows that stem from scanned rows that satisfy {@code condition}. */
     Operator start(Execution execution, KeyCondition condition, long limit) {
         return new TopRowsOperator(execution, condition, limit);
     }
 
+    private Node applyPipeline(Node scan) {
+        return pipeline == null ? scan : pipeline.apply(scan);
+    }
+
     private final class TopRowsOperator implements Operator {
         private final Execution execution;
-        private final DataSource source;
         private final ReadSpec selection;
         private final long limit;
-        private boolean complete;
+        private final Operator output;
+
+        /** The last row of the tracked interval, and of the one before the latest extension. Null is an open end. */
         private @Nullable Row cutoff;
-        private long trackedRowCount;
+
+        private @Nullable Row previousCutoff;
+        private boolean complete;
+        private long outputRowCount;
+        private long slack;
 
         TopRowsOperator(Execution execution, KeyCondition condition, long limit) {
             this.execution = execution;
-            this.source = execution.getSource();
             this.selection = access.createSpec(condition, execution.getContext());
             this.limit = limit;
+            this.output = applyPipeline(_ -> new IntervalScan()).start(execution);
         }
 
         @Override
@@ -58,17 +78,17 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
             if (isEmpty()) {
                 return Cursors.EMPTY;
             }
-            return execution.isLive() ? extendCutoff(timestamp) : readTopRows(selection, limit, timestamp);
+            return execution.isLive() || pipeline != null
+                    ? extendCutoff(timestamp)
+                    : readTopRows(selection, limit, timestamp);
         }
 
         @Override
         public UpdateCursor advance(long afterTimestamp, long timestamp) {
-            if (isEmpty()) {
-                return Cursors.EMPTY;
-            }
-            ReadSpec tracked = createInterval(null, complete ? null : cutoff);
-            return Cursors.concatenate(List.of(
-                    countRows(source.readChanges(tracked, afterTimestamp, timestamp)), extendCutoff(timestamp)));
+            return isEmpty()
+                    ? Cursors.EMPTY
+                    : Cursors.concatenate(
+                            List.of(countRows(output.advance(afterTimestamp, timestamp)), extendCutoff(timestamp)));
         }
 
         private boolean isEmpty() {
@@ -77,32 +97,39 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
 
         /** Loads further intervals until enough rows are tracked. The result is exact whatever the hints were. */
         private UpdateCursor extendCutoff(long timestamp) {
+            slack = execution.getLimits().topRowsSlack();
             return Cursors.flatten(
-                    () -> complete || trackedRowCount >= limit ? null : loadNextInterval(timestamp), () -> {});
+                    () -> complete || outputRowCount >= limit ? null : loadNextInterval(timestamp), () -> {});
         }
 
         private UpdateCursor loadNextInterval(long timestamp) {
-            Row previous = cutoff;
+            long hintCount = limit - outputRowCount + slack;
+            slack = (slack + 1) * SLACK_GROWTH_FACTOR;
+            previousCutoff = cutoff;
+            cutoff = slack > MAX_LIMIT * SLACK_GROWTH_FACTOR ? null : findCutoff(cutoff, (int) hintCount, timestamp);
+            complete = cutoff == null;
+            return countRows(output.load(NEXT_INTERVAL, timestamp));
+        }
+
+        /** Returns the row {@code rowCount} positions after {@code after}, or null if the selection ends before it. */
+        private @Nullable Row findCutoff(@Nullable Row after, int rowCount, long timestamp) {
             RowOrder comparator = new RowOrder(order);
-            int hintCount = Math.toIntExact(
-                    limit - trackedRowCount + execution.getLimits().topRowsSlack());
             List<Row> hints = new ArrayList<>();
-            readTopRows(createInterval(previous, null), hintCount, timestamp).drain(update -> {
-                if (previous == null || comparator.compare(update.row(), previous) > 0) {
+            readTopRows(createInterval(after, null), rowCount, timestamp).drain(update -> {
+                if (after == null || comparator.compare(update.row(), after) > 0) {
                     hints.add(update.row());
                 }
             });
             hints.sort(comparator);
-            complete = hints.size() < hintCount;
-            cutoff = complete ? null : hints.get(hintCount - 1);
-            return countRows(source.read(createInterval(previous, cutoff), timestamp));
+            return hints.size() < rowCount ? null : hints.get(rowCount - 1);
         }
 
         private UpdateCursor readTopRows(ReadSpec spec, long rowCount, long timestamp) {
-            return source.read(
-                    new ReadSpec(
-                            spec.tableId(), spec.condition(), spec.filter(), new ReadSpec.TopRows(order, rowCount)),
-                    timestamp);
+            ReadSpec.Reduction firstRows = new ReadSpec.TopRows(
+                    RowOrder.appendColumns(order, access.getTable().primaryKey()), rowCount);
+            return execution
+                    .getSource()
+                    .read(new ReadSpec(spec.tableId(), spec.condition(), spec.filter(), firstRows), timestamp);
         }
 
         private ReadSpec createInterval(@Nullable Row after, @Nullable Row last) {
@@ -110,10 +137,23 @@ record TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) im
         }
 
         private UpdateCursor countRows(UpdateCursor updates) {
-            return execution.mapUpdates(updates, (update, output) -> {
-                trackedRowCount += update.diff();
-                output.add(update);
+            return execution.mapUpdates(updates, (update, rows) -> {
+                outputRowCount += update.diff();
+                rows.add(update);
             });
+        }
+
+        /** The scan at the bottom of the pipeline. */
+        private final class IntervalScan implements Operator {
+            @Override
+            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+                return execution.getSource().read(createInterval(previousCutoff, cutoff), timestamp);
+            }
+
+            @Override
+            public UpdateCursor advance(long afterTimestamp, long timestamp) {
+                return execution.getSource().readChanges(createInterval(null, cutoff), afterTimestamp, timestamp);
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
-import java.util.Arrays;
+import dev.tidemark.dataflow.source.RowOrder;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,7 +16,7 @@ final class ValueMultiset {
     private static final int ENTRY_BYTES = 96;
     private static final int MIN_PRUNED_SIZE = 64;
 
-    private final NavigableMap<Object, Long> counts = new TreeMap<>(ValueMultiset::compareRepresentations);
+    private final NavigableMap<Object, Long> counts = new TreeMap<>(RowOrder::compareRepresentations);
     private final boolean keepsOnlyExtremes;
     private int pruneThreshold = MIN_PRUNED_SIZE;
     private boolean pruned;
@@ -93,13 +93,5 @@ final class ValueMultiset {
             case Row row -> Execution.estimateBytes(row);
             default -> ENTRY_BYTES;
         };
-    }
-
-    private static int compareRepresentations(Object left, Object right) {
-        int comparison = Values.compare(left, right);
-        return comparison != 0 || left.equals(right)
-                ? comparison
-                : Arrays.compareUnsigned(
-                        Row.of(left).getEncoded(), Row.of(right).getEncoded());
     }
 }

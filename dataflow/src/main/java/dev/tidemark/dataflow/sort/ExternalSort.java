@@ -1,13 +1,14 @@
 package dev.tidemark.dataflow.sort;
 
 import com.google.common.collect.Iterators;
-import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.operator.Cursors;
-import dev.tidemark.dataflow.operator.Execution;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -18,16 +19,17 @@ public final class ExternalSort {
     /** Memory is taken from the pool in steps of this size, and a smaller sort takes none. */
     private static final long RESERVATION_STEP_BYTES = 1 << 18;
 
-    private final Comparator<Update> comparator;
+    private final List<SortKey> order;
+    private final ByteWriter scratch = new ByteWriter(64);
     private final DataflowLimits limits;
-    private final List<Update> run = new ArrayList<>();
-    private final List<Iterator<Update>> spilledRuns = new ArrayList<>();
+    private final List<SortEntry> run = new ArrayList<>();
+    private final List<Iterator<SortEntry>> spilledRuns = new ArrayList<>();
     private @Nullable SpillFile spillFile;
     private long runBytes;
     private long reservedBytes;
 
-    public ExternalSort(Comparator<Row> order, DataflowLimits limits) {
-        this.comparator = Comparator.comparing(Update::row, order);
+    public ExternalSort(List<SortKey> order, DataflowLimits limits) {
+        this.order = order;
         this.limits = limits;
     }
 
@@ -35,22 +37,23 @@ public final class ExternalSort {
     public UpdateCursor sort(UpdateCursor input) {
         UpdateCursor output = Cursors.defer(input, () -> {
             input.drain(this::add);
-            run.sort(comparator);
+            Collections.sort(run);
             spilledRuns.add(run.iterator());
-            return Cursors.fromIterator(
-                    spillFile == null ? run.iterator() : Iterators.mergeSorted(spilledRuns, comparator));
+            return Cursors.fromIterator(Iterators.transform(
+                    Iterators.mergeSorted(spilledRuns, Comparator.naturalOrder()), SortEntry::toUpdate));
         });
         return Cursors.withCloseAction(output, this::releaseResources);
     }
 
     private void add(Update update) {
-        run.add(update);
-        runBytes += Execution.estimateBytes(update.row());
+        SortEntry entry = SortEntry.create(update, order, scratch);
+        run.add(entry);
+        runBytes += entry.estimateBytes();
         if (runBytes >= limits.sortRunBytes()) {
             if (spillFile == null) {
                 spillFile = new SpillFile();
             }
-            run.sort(comparator);
+            Collections.sort(run);
             spilledRuns.add(spillFile.writeRun(run));
             run.clear();
             runBytes = 0;

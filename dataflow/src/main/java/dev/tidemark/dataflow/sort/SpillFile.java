@@ -2,10 +2,8 @@ package dev.tidemark.dataflow.sort;
 
 import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
-import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
 import java.io.IOException;
@@ -39,13 +37,14 @@ final class SpillFile implements AutoCloseable {
         }
     }
 
-    /** Appends {@code updates}, and returns an iterator that reads them back one block at a time. */
-    Iterator<Update> writeRun(List<Update> updates) {
+    /** Appends {@code entries}, and returns an iterator that reads them back one block at a time. */
+    Iterator<SortEntry> writeRun(List<SortEntry> entries) {
         List<Block> blocks = new ArrayList<>();
         ByteWriter writer = new ByteWriter(2 * BLOCK_BYTES);
-        for (Update update : updates) {
-            writer.writeBytes(update.row().getEncoded());
-            writer.writeSigned(update.diff());
+        for (SortEntry entry : entries) {
+            writer.writeBytes(entry.key());
+            writer.writeBytes(entry.row());
+            writer.writeSigned(entry.diff());
             if (writer.getLength() >= BLOCK_BYTES) {
                 blocks.add(writeBlock(writer));
             }
@@ -73,7 +72,7 @@ final class SpillFile implements AutoCloseable {
         return block;
     }
 
-    private Iterator<Update> readBlock(Block block) {
+    private Iterator<SortEntry> readBlock(Block block) {
         ByteBuffer buffer = ByteBuffer.allocate(block.length());
         try {
             int readCount = 0;
@@ -86,12 +85,12 @@ final class SpillFile implements AutoCloseable {
         if (computeChecksum(buffer.array(), buffer.position()) != block.checksum()) {
             throw new SqlException(SqlState.DATA_CORRUPTED, "checksum mismatch in the temporary file of a sort");
         }
-        List<Update> updates = new ArrayList<>();
+        List<SortEntry> entries = new ArrayList<>();
         ByteReader reader = new ByteReader(buffer.array());
         while (reader.hasRemaining()) {
-            updates.add(new Update(Row.wrapEncoded(reader.readBytes()), reader.readSigned()));
+            entries.add(new SortEntry(reader.readBytes(), reader.readBytes(), reader.readSigned()));
         }
-        return updates.iterator();
+        return entries.iterator();
     }
 
     private static int computeChecksum(byte[] bytes, int length) {

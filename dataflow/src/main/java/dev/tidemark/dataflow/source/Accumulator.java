@@ -29,15 +29,22 @@ public final class Accumulator {
 
     private final @Nullable Evaluator filter;
     private final Evaluator[] keys;
+    private final Evaluator[] extremes;
     private final Evaluator[] sums;
+    private final @Nullable Object[] extremeValues;
     private final Object[] keyValues;
     private final @Nullable Object[] sumValues;
-    private final Map<Object[], ExactSum[]> groups = new Object2ObjectOpenCustomHashMap<>(ObjectArrays.HASH_STRATEGY);
+    private final Map<Object[], AccumulatedGroup> groups =
+            new Object2ObjectOpenCustomHashMap<>(ObjectArrays.HASH_STRATEGY);
     private @Nullable SqlError rowError;
 
     public Accumulator(Accumulation accumulation) {
         filter = accumulation.filter() == null ? null : ExpressionCompiler.compile(accumulation.filter());
-        keys = ExpressionCompiler.compileAll(accumulation.keys());
+        int keyWidth = accumulation.keys().size();
+        int groupWidth = keyWidth - accumulation.extremeKeyCount();
+        keys = ExpressionCompiler.compileAll(accumulation.keys().subList(0, groupWidth));
+        extremes = ExpressionCompiler.compileAll(accumulation.keys().subList(groupWidth, keyWidth));
+        extremeValues = new Object[extremes.length];
         sums = ExpressionCompiler.compileAll(accumulation.sums());
         keyValues = new Object[keys.length];
         sumValues = new Object[sums.length];
@@ -79,31 +86,20 @@ public final class Accumulator {
             return;
         }
         evaluateAll(keys, row, keyValues);
+        evaluateAll(extremes, row, extremeValues);
         evaluateAll(sums, row, sumValues);
-        ExactSum[] group = getGroup();
+        AccumulatedGroup group = getGroup();
         if (rowError != null) {
-            group[0].addError(summarizeError(rowError), diff);
-            return;
-        }
-        group[0].addInteger(diff);
-        for (int index = 0; index < sumValues.length; index++) {
-            group[index + 1].add(sumValues[index], diff);
+            group.addError(summarizeError(rowError), diff);
+        } else {
+            group.add(sumValues, extremeValues, diff);
         }
     }
 
     /** Counts an error that occurred before the accumulation, in the group whose keys are all NULL. */
     public void addUngroupedError(SqlError error, long diff) {
         Arrays.fill(keyValues, null);
-        getGroup()[0].addError(summarizeError(error), diff);
-    }
-
-    /** Adds {@code diff} copies of a row that is already additive. */
-    public void merge(Row additiveRow, long diff) {
-        System.arraycopy(additiveRow.getValues(), 0, keyValues, 0, keys.length);
-        ExactSum[] group = getGroup();
-        for (int index = 0; index < group.length; index++) {
-            group[index].add(additiveRow.get(keys.length + index), diff);
-        }
+        getGroup().addError(summarizeError(error), diff);
     }
 
     /** Returns the number of groups since the last {@link #drain}, by which a caller bounds memory. */
@@ -114,26 +110,15 @@ public final class Accumulator {
     /** Returns the non-zero additive rows, each with a diff of 1, and resets the accumulator. */
     public List<Update> drain() {
         List<Update> result = new ArrayList<>(groups.size());
-        groups.forEach((key, group) -> {
-            Object[] values = Arrays.copyOf(key, key.length + group.length);
-            boolean zero = true;
-            for (int index = 0; index < group.length; index++) {
-                values[key.length + index] = group[index].toValue();
-                zero &= group[index].isZero();
-            }
-            if (!zero) {
-                result.add(new Update(Row.of(values), 1));
-            }
-        });
+        groups.forEach((key, group) -> group.appendRows(key, result));
         groups.clear();
         return result;
     }
 
-    private ExactSum[] getGroup() {
-        ExactSum[] group = groups.get(keyValues);
+    private AccumulatedGroup getGroup() {
+        AccumulatedGroup group = groups.get(keyValues);
         if (group == null) {
-            group = new ExactSum[sums.length + 1];
-            Arrays.setAll(group, _ -> new ExactSum());
+            group = new AccumulatedGroup(sums.length, extremes.length);
             groups.put(keyValues.clone(), group);
         }
         return group;

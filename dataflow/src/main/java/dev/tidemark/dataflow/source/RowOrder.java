@@ -4,6 +4,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -38,5 +39,14 @@ public final class RowOrder implements Comparator<Row> {
             }
         }
         return 0;
+    }
+
+    /** Compares two non-null values in SQL order, and equal ones, such as {@code 1.0} and {@code 1.00}, by their encoding. */
+    public static int compareRepresentations(Object left, Object right) {
+        int comparison = Values.compare(left, right);
+        return comparison != 0 || left.equals(right)
+                ? comparison
+                : Arrays.compareUnsigned(
+                        Row.of(left).getEncoded(), Row.of(right).getEncoded());
     }
 }

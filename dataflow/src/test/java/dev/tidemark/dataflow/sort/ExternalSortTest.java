@@ -13,7 +13,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.StringLength;
+import net.jqwik.api.constraints.WithNull;
 import org.junit.jupiter.api.Test;
 
 class ExternalSortTest {
@@ -28,7 +33,7 @@ class ExternalSortTest {
         DataflowLimits limits = new DataflowLimits(pool, 1 << 20, 1, 1, 1, 1, 1 << 19);
 
         List<Update> output = new ArrayList<>();
-        new ExternalSort(new RowOrder(List.of(new SortKey(0, true, true))), limits)
+        new ExternalSort(List.of(new SortKey(0, true, true)), limits)
                 .sort(UpdateCursor.of(input))
                 .drain(output::add);
 
@@ -39,5 +44,25 @@ class ExternalSortTest {
                                 .reversed())
                         .toList());
         assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @Property(seed = "1", tries = 200)
+    void orderEqualsThatOfTheComparator(
+            @ForAll List<@WithNull @StringLength(max = 2) String> values,
+            @ForAll boolean descending,
+            @ForAll boolean nullsFirst) {
+        List<SortKey> order = List.of(new SortKey(0, descending, nullsFirst), new SortKey(1, false, false));
+        List<Update> input = IntStream.range(0, values.size())
+                .mapToObj(index -> new Update(Row.of(values.get(index), (long) -index), 1))
+                .toList();
+
+        List<Update> output = new ArrayList<>();
+        new ExternalSort(order, DataflowLimits.DEFAULT)
+                .sort(UpdateCursor.of(input))
+                .drain(output::add);
+
+        assertThat(output)
+                .isSortedAccordingTo(Comparator.comparing(Update::row, new RowOrder(order)))
+                .hasSameSizeAs(input);
     }
 }

@@ -11,5 +11,13 @@ import org.jspecify.annotations.Nullable;
  * count of input rows, and the signed exact sum of each of {@code sums}, where NULL adds nothing. Additive rows with equal
  * keys add column by column, and a row whose count and sums are all zero is absent. Its expressions need no statement
  * context.
+ *
+ * @param extremeKeyCount the number of trailing keys of which only the least and the greatest value in each group matter.
+ *     If it is positive, other values may be replaced by those, so the rows can no longer be retracted.
  */
-public record Accumulation(@Nullable Expression filter, List<Expression> keys, List<Expression> sums) {}
+public record Accumulation(
+        @Nullable Expression filter, List<Expression> keys, List<Expression> sums, int extremeKeyCount) {
+    public Accumulation(@Nullable Expression filter, List<Expression> keys, List<Expression> sums) {
+        this(filter, keys, sums, 0);
+    }
+}

@@ -66,6 +66,13 @@ public record AggregateLayout(int groupWidth, List<Expression> keys, List<Expres
         };
     }
 
+    /** Returns the number of value keys if only their least and greatest values are needed, and otherwise 0. */
+    public int countExtremeOnlyKeys() {
+        boolean needsAllValues =
+                outputs.stream().anyMatch(output -> output instanceof Distinct || output instanceof Collect);
+        return needsAllValues ? 0 : keys.size() - groupWidth;
+    }
+
     private Output addCall(AggregateCall call) {
         Expression argument =
                 call.arguments().isEmpty() ? ONE : call.arguments().getFirst();

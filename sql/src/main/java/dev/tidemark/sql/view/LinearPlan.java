@@ -85,7 +85,7 @@ public record LinearPlan(Plan source, List<Expression> conjuncts, List<Expressio
     }
 
     /** Returns whether {@code expression} may throw for some rows and not for others. */
-    static boolean canFail(Expression expression) {
+    public static boolean canFail(Expression expression) {
         return Expressions.containsNode(
                 expression,
                 node -> node instanceof Expression.Raise
