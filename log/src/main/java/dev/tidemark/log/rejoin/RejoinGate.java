@@ -12,8 +12,8 @@ import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -120,11 +120,12 @@ public final class RejoinGate implements AutoCloseable {
             objection = null;
             return;
         }
-        Floor barrier = leader == null
-                ? null
-                : callOrNull(leader, Floor.COMMIT_BARRIER, BARRIER_TIMEOUT_MILLIS)
-                        .join();
-        switch (barrier != null ? new Verdict.Admit(barrier) : rule.decideVerdict(isOverridden)) {
+        Verdict verdict = Optional.ofNullable(leader)
+                .flatMap(node -> callPeer(node, Floor.COMMIT_BARRIER, BARRIER_TIMEOUT_MILLIS)
+                        .join())
+                .<Verdict>map(Verdict.Admit::new)
+                .orElseGet(() -> rule.decideVerdict(isOverridden));
+        switch (verdict) {
             case Verdict.Admit(Floor floor) -> applyFloor(floor);
             case Verdict.Wait wait -> recordObjection(wait);
             case Verdict.Refuse(String reason) -> {
@@ -178,23 +179,21 @@ public final class RejoinGate implements AutoCloseable {
     /** Also learns of the members that the reports name, for the next round. */
     private List<ReplicaReport> collectReports(ReplicaReport local) {
         knownNodes.addAll(local.membership().listMembers());
-        List<CompletableFuture<@Nullable ReplicaReport>> calls = knownNodes.stream()
+        List<CompletableFuture<Optional<ReplicaReport>>> calls = knownNodes.stream()
                 .filter(node -> !node.equals(local.getAddress()))
-                .map(node -> callOrNull(node, ReplicaReport.ENDPOINT, REPORT_TIMEOUT_MILLIS))
+                .map(node -> callPeer(node, ReplicaReport.ENDPOINT, REPORT_TIMEOUT_MILLIS))
                 .toList();
-        List<ReplicaReport> reports = new ArrayList<>();
-        for (CompletableFuture<@Nullable ReplicaReport> call : calls) {
-            ReplicaReport report = call.join();
-            if (report != null) {
-                reports.add(report);
-                knownNodes.addAll(report.membership().listMembers());
-            }
-        }
+        List<ReplicaReport> reports =
+                calls.stream().flatMap(call -> call.join().stream()).toList();
+        reports.forEach(report -> knownNodes.addAll(report.membership().listMembers()));
         return reports;
     }
 
-    private <R> CompletableFuture<@Nullable R> callOrNull(
+    private <R> CompletableFuture<Optional<R>> callPeer(
             NodeAddress node, Endpoint<Empty, R> endpoint, long timeoutMillis) {
-        return transport.call(node, endpoint, Empty.INSTANCE, timeoutMillis).handle((response, failure) -> response);
+        return transport
+                .call(node, endpoint, Empty.INSTANCE, timeoutMillis)
+                .thenApply(Optional::of)
+                .exceptionally(failure -> Optional.empty());
     }
 }
