@@ -11,7 +11,6 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.AccessPath;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -48,8 +47,7 @@ final class TableAccess {
 
     /** Returns the columns of the primary key and of each index. */
     static Stream<List<Integer>> listIndexes(TableDefinition table) {
-        return Stream.concat(
-                Stream.of(table.primaryKey()), table.indexes().stream().map(TableDefinition.Index::columns));
+        return table.listKeys().stream();
     }
 
     /**
@@ -57,15 +55,7 @@ final class TableAccess {
      * primary key, or else the longest. It is empty if there is none.
      */
     static List<Integer> findIndexPrefix(TableDefinition table, AccessPath path, List<Integer> candidates) {
-        List<Integer> fixed = AccessPathEvaluator.getEqualityColumns(path);
-        return listIndexes(table)
-                .map(index -> index.stream()
-                        .takeWhile(column -> candidates.contains(column) || fixed.contains(column))
-                        .toList())
-                .filter(prefix -> !fixed.containsAll(prefix))
-                .max(Comparator.comparingInt(
-                        prefix -> prefix.equals(table.primaryKey()) ? Integer.MAX_VALUE : prefix.size()))
-                .orElse(List.of());
+        return table.findKeyPrefix(AccessPathEvaluator.getEqualityColumns(path), candidates);
     }
 
     /** Returns whether an index starts with {@code groupColumns}, in any order, and continues with {@code sortColumn}. */

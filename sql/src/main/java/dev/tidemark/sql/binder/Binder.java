@@ -36,7 +36,7 @@ public final class Binder {
 
     /** Binds a top-level query. No output is of type unknown. */
     public BoundQuery bindQuery(QueryNode node) {
-        BoundQuery query = new QueryBinder(context, false).bindQuery(node, Scope.EMPTY);
+        BoundQuery query = new QueryBinder(context).bindQuery(node, Scope.EMPTY);
         return new BoundQuery(
                 query.relation(),
                 query.names(),
@@ -111,6 +111,6 @@ public final class Binder {
     }
 
     private BoundWrite bindWrite(DataStatement.Target target, Function<Scope, BoundWrite> binding) {
-        return new QueryBinder(context, false).bindWithCommonTables(target.commonTables(), Scope.EMPTY, binding);
+        return new QueryBinder(context).bindWithCommonTables(target.commonTables(), Scope.EMPTY, binding);
     }
 }

@@ -5,8 +5,10 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.KeyConflicts;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds ON CONFLICT as a join of the proposed rows with the table: an anti join for DO NOTHING, and a left join for DO UPDATE. */
 final class ConflictBinder {
@@ -96,7 +99,7 @@ final class ConflictBinder {
         boolean mayRepeatKeys = !RelationProperties.hasExactlyOneRow(proposed.relation());
         return node.assignments().isEmpty()
                 ? bindDoNothing(checked, mayRepeatKeys)
-                : bindDoUpdate(mayRepeatKeys ? refuseRepeatedKeys(checked) : checked);
+                : bindDoUpdate(joinExistingRows(checked, mayRepeatKeys));
     }
 
     private BoundWrite bindDoNothing(Projection proposed, boolean mayRepeatKeys) {
@@ -169,70 +172,97 @@ final class ConflictBinder {
         return planning.materialize(rows.relation(), groups);
     }
 
-    private Projection refuseRepeatedKeys(Projection rows) {
-        Column rowNumber = planning.createColumn(SqlType.INT8);
-        Projection groups = groupByKey(
-                new Projection(new Relation.Ordinal(rows.relation(), null, rowNumber), rows.columns()), rowNumber);
+    /**
+     * Keeps the proposed rows for which {@code isApplied} is true, or all if it is null, and fails if one of them is followed by another row with its key.
+     * The first columns of {@code rows} are those of the proposed row.
+     */
+    private Projection refuseRepeatedKeys(Projection rows, Column rowNumber, @Nullable Expression isApplied) {
+        Projection groups = groupByKey(rows, rowNumber);
         List<Column> others = Relations.removeDuplicates(rows.columns()).stream()
                 .filter(column -> !groups.columns().contains(column))
                 .toList();
-        List<Column> values = planning.createColumnsFor(others);
-        Column rowCount = planning.createColumn(SqlType.INT8);
-        Relation grouped = new Relation.Aggregate(
-                groups.relation(),
-                Relations.removeDuplicates(groups.columns()),
-                Relations.concat(values, List.of(rowCount)),
-                Relations.concat(
-                        others.stream().map(AggregateCall::createAnyValue).toList(),
-                        List.of(AggregateCall.COUNT_ROWS)));
-        Map<Integer, Column> renaming = ColumnSets.mapById(others, values);
+        List<AggregateCall> calls = new ArrayList<>();
+        Relations.concat(others, List.of(rowNumber))
+                .forEach(column ->
+                        calls.add(new AggregateCall("min", List.of(column), false, isApplied, column.type())));
+        calls.add(new AggregateCall("max", List.of(rowNumber), false, null, SqlType.INT8));
+        List<Column> results =
+                planning.createColumns(calls.stream().map(AggregateCall::type).toList());
+        Column firstApplied = results.get(others.size());
+        Expression predicate = Guards.raiseIf(
+                new Comparison(ComparisonOperator.LESS, firstApplied, results.getLast()),
+                REPEATED_KEY,
+                Predicates.createIsNotNull(firstApplied));
+        Relation grouped =
+                new Relation.Aggregate(groups.relation(), Relations.removeDuplicates(groups.columns()), results, calls);
+        Map<Integer, Column> renaming = ColumnSets.mapById(others, results);
         return new Projection(
-                new Relation.Filter(
-                        grouped,
-                        List.of(Guards.raiseIf(Guards.createExceedsOne(rowCount), REPEATED_KEY, Expressions.TRUE))),
+                new Relation.Filter(grouped, List.of(predicate)),
                 Relations.mapColumns(rows.columns(), column -> ColumnSets.substituteColumns(column, renaming)));
     }
 
-    private BoundWrite bindDoUpdate(Projection proposed) {
-        List<Integer> key = keys.getFirst();
+    /** Returns the proposed rows that take effect, each followed by the existing row with its key or by NULLs. */
+    private Projection joinExistingRows(Projection proposed, boolean mayRepeatKeys) {
+        Column rowNumber = planning.createColumn(SqlType.INT8);
+        Projection left = mayRepeatKeys
+                ? new Projection(new Relation.Ordinal(proposed.relation(), null, rowNumber), proposed.columns())
+                : proposed;
+        if (mayRepeatKeys && node.where() == null) {
+            left = refuseRepeatedKeys(left, rowNumber, null);
+        }
         Relation.Scan existing = planning.createScan(table);
         Relation rows = new Relation.Join(
                 JoinKind.LEFT,
-                proposed.relation(),
+                left.relation(),
                 existing,
-                EquiCondition.equateAll(selectColumns(proposed, key), existing.getColumns(key), false));
-        Expression isNew = new Expression.IsNull(existing.getColumns(key).getFirst());
-        List<Scope.Field> fields = Scope.combineFields(
-                target.createFields(existing.columns()), Scope.createFields("excluded", table, proposed.columns()));
-        Map<Integer, Expression> assigned =
-                target.bindAssignments(node.assignments(), target.createBinder("UPDATE", fields));
-        if (node.where() != null) {
-            rows = target.getDeferred()
-                    .applyFilter(
-                            rows,
-                            new Expression.Or(List.of(
-                                    isNew, target.createBinder("WHERE", fields).bindCondition(node.where(), "WHERE"))));
+                EquiCondition.equateAll(
+                        selectColumns(left, keys.getFirst()), existing.getColumns(keys.getFirst()), false));
+        List<Column> columns = Relations.concat(left.columns(), existing.columns());
+        if (node.where() == null) {
+            return new Projection(rows, columns);
         }
+        Expression isApplied = new Expression.Or(List.of(
+                createIsNew(existing.columns()), createBinder("WHERE", columns).bindCondition(node.where(), "WHERE")));
+        return mayRepeatKeys
+                ? refuseRepeatedKeys(
+                        new Projection(target.getDeferred().attachColumns(rows, List.of(isApplied)), columns),
+                        rowNumber,
+                        isApplied)
+                : new Projection(target.getDeferred().applyFilter(rows, isApplied), columns);
+    }
+
+    private BoundWrite bindDoUpdate(Projection joined) {
+        int width = table.columns().size();
+        List<Column> existing = joined.columns().subList(width, 2 * width);
+        Expression isNew = createIsNew(existing);
+        Map<Integer, Expression> assigned =
+                target.bindAssignments(node.assignments(), createBinder("UPDATE", joined.columns()));
         Projection newRow = target.computeRow(
-                rows,
-                IntStream.range(0, table.columns().size())
+                joined.relation(),
+                IntStream.range(0, width)
                         .<Expression>mapToObj(position -> new Expression.Case(
                                 List.of(isNew),
-                                List.of(proposed.columns().get(position)),
-                                assigned.getOrDefault(
-                                        position, existing.columns().get(position))))
+                                List.of(joined.columns().get(position)),
+                                assigned.getOrDefault(position, existing.get(position))))
                         .toList());
         Expression oldRow = new Expression.Case(
-                List.of(isNew), List.of(new Constant(null, SqlType.RECORD)), BoundWrite.createRow(existing.columns()));
+                List.of(isNew), List.of(new Constant(null, SqlType.RECORD)), BoundWrite.createRow(existing));
         return target.finishWrite(
-                newRow,
-                oldRow,
-                Guards.checkConstraints(
-                        table,
-                        newRow.columns(),
-                        assigned.keySet().stream().mapToInt(Integer::intValue),
-                        BoundWrite.createRow(newRow.columns())),
-                List.of());
+                newRow, oldRow, target.checkUpdatedRow(newRow.columns(), assigned.keySet()), List.of());
+    }
+
+    private Expression createIsNew(List<Column> existing) {
+        return new Expression.IsNull(existing.get(keys.getFirst().getFirst()));
+    }
+
+    /** {@code columns} are those of the proposed row followed by those of the existing one. */
+    private ExpressionBinder createBinder(String clauseName, List<Column> columns) {
+        int width = table.columns().size();
+        return target.createBinder(
+                clauseName,
+                Scope.combineFields(
+                        target.createFields(columns.subList(width, 2 * width)),
+                        Scope.createFields("excluded", table, columns.subList(0, width))));
     }
 
     private static List<Column> selectColumns(Projection rows, List<Integer> positions) {

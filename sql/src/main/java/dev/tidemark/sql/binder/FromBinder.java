@@ -63,7 +63,7 @@ final class FromBinder {
                 applyAlias(
                         createSource(
                                 null,
-                                new QueryBinder(context, false)
+                                new QueryBinder(context)
                                         .bindQuery(
                                                 derived.query(),
                                                 derived.lateral() ? outer.createChild(lateralFields) : outer)),
@@ -82,12 +82,8 @@ final class FromBinder {
     }
 
     private Source bindRelation(QualifiedName name) {
-        if (name.schema() == null && outer.findCommonTable(name.name()) instanceof Scope.CommonTable table) {
-            table.isReferenced = true;
-            return applyAlias(
-                    createSource(
-                            null, new QueryBinder(context, true).bindQuery(table.node.query(), table.definitionScope)),
-                    new FromNode.Alias(name.name(), table.node.columnNames()));
+        if (name.schema() == null && outer.findCommonTable(name.name()) instanceof CommonTable table) {
+            return table.bindReference();
         }
         PlanningContext planning = context.getPlanning();
         SystemCatalog system = context.getSystemCatalog();
@@ -97,8 +93,7 @@ final class FromBinder {
         }
         if (Iterables.getFirst(system.findObjects(name, SystemObject.View.class), null)
                 instanceof SystemObject.View view) {
-            return createSource(
-                    name.name(), new QueryBinder(context, false).bindQuery(system.getQuery(view), Scope.EMPTY));
+            return createSource(name.name(), new QueryBinder(context).bindQuery(system.getQuery(view), Scope.EMPTY));
         }
         if (RelationNames.findView(context.getCatalog(), name) instanceof ViewDefinition view) {
             context.getDependencyIds().add(view.id());
@@ -128,13 +123,13 @@ final class FromBinder {
                         columns));
     }
 
-    private Source createSource(@Nullable String relationName, BoundQuery query) {
+    Source createSource(@Nullable String relationName, BoundQuery query) {
         Projection projection = query.materialize(context);
         return new Source(
                 projection.relation(), createFields(relationName, query.names(), projection.columns()), query.order());
     }
 
-    private static Source applyAlias(Source source, FromNode.@Nullable Alias alias) {
+    static Source applyAlias(Source source, FromNode.@Nullable Alias alias) {
         if (alias == null) {
             return source;
         }

@@ -2,12 +2,8 @@ package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Expression.Comparison;
-import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,10 +17,6 @@ public final class Guards {
     /** Returns {@code value}, unless {@code condition} is true. */
     public static Expression raiseIf(Expression condition, SqlError error, Expression value) {
         return new Expression.Case(List.of(condition), List.of(new Expression.Raise(error, null, value.type())), value);
-    }
-
-    static Expression createExceedsOne(Expression count) {
-        return new Comparison(ComparisonOperator.GREATER, count, new Constant(1L, SqlType.INT8));
     }
 
     /** Returns {@code value}, unless {@code row} violates a CHECK constraint of {@code table} or a NOT NULL constraint at one of {@code positions}. */

@@ -63,7 +63,7 @@ final class InsertBinder {
     }
 
     private Relation bindQuery(DataStatement.Insert insert, QueryNode source, List<Integer> positions) {
-        BoundQuery query = new QueryBinder(context, false).bindQuery(source, outer);
+        BoundQuery query = new QueryBinder(context).bindQuery(source, outer);
         checkWidth(insert, query.outputs().size(), positions);
         for (int index = 0; index < query.outputs().size(); index++) {
             values.put(

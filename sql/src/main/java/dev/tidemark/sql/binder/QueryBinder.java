@@ -5,15 +5,11 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.ColumnSets;
-import dev.tidemark.sql.logical.PlanImporter;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
-import dev.tidemark.sql.logical.Relations;
-import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -22,12 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Binds a query: its WITH clause, its body, and the ordering and limit of the body's rows. */
 final class QueryBinder {
     private final BindContext context;
-    private final boolean isCommonTable;
 
-    /** If {@code isCommonTable}, all output columns break the ties of a LIMIT, so that every reference sees the same rows. */
-    QueryBinder(BindContext context, boolean isCommonTable) {
+    QueryBinder(BindContext context) {
         this.context = context;
-        this.isCommonTable = isCommonTable;
     }
 
     BoundQuery bindQuery(QueryNode query, Scope outer) {
@@ -39,18 +32,18 @@ final class QueryBinder {
 
     /** Runs {@code binding} in a scope that has {@code nodes}, and then binds the unreferenced ones for their errors and parameter types. */
     <T> T bindWithCommonTables(List<QueryNode.CommonTable> nodes, Scope outer, Function<Scope, T> binding) {
-        List<Scope.CommonTable> tables = new ArrayList<>();
+        List<CommonTable> tables = new ArrayList<>();
         Scope scope = outer;
         for (QueryNode.CommonTable node : nodes) {
-            tables.add(new Scope.CommonTable(node, scope));
+            tables.add(new CommonTable(context, node, scope));
             scope = scope.addCommonTable(tables.getLast());
         }
         T result = binding.apply(scope);
-        for (Scope.CommonTable table : tables.reversed()) {
-            if (!table.isReferenced) {
-                bindQuery(table.node.query(), table.definitionScope);
-            }
+        if (tables.stream().anyMatch(CommonTable::hasDivergentReferences)) {
+            tables.forEach(CommonTable::restart);
+            result = binding.apply(scope);
         }
+        tables.forEach(CommonTable::bindDefinition);
         return result;
     }
 
@@ -122,20 +115,11 @@ final class QueryBinder {
             return body;
         }
 
-        List<AggregateCall.Ordering> order = body.order();
-        if (isCommonTable) {
-            BitSet readIds = ColumnSets.collectIds(body.outputs());
-            order = PlanImporter.breakTies(
-                    order,
-                    Relations.getOutputs(body.relation()).stream()
-                            .filter(column -> readIds.get(column.index()))
-                            .toList());
-        }
         return new BoundQuery(
                 new Relation.TopK(
                         body.relation(),
                         List.of(),
-                        order,
+                        body.order(),
                         bindRowCount(query.limit(), "LIMIT", scope),
                         bindRowCount(query.offset(), "OFFSET", scope)),
                 body.names(),

@@ -8,7 +8,6 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.syntax.ExpressionNode;
-import dev.tidemark.sql.syntax.QueryNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,18 +32,6 @@ final class Scope {
      * @param qualifiedOnly whether {@code *} and unqualified names skip it, as they do a column that USING has merged
      */
     record Field(@Nullable String relationName, String name, Column column, boolean qualifiedOnly) {}
-
-    /** A WITH query. Each reference binds it again, in the scope of its definition. */
-    static final class CommonTable {
-        final QueryNode.CommonTable node;
-        final Scope definitionScope;
-        boolean isReferenced;
-
-        CommonTable(QueryNode.CommonTable node, Scope definitionScope) {
-            this.node = node;
-            this.definitionScope = definitionScope;
-        }
-    }
 
     private Scope(
             @Nullable Scope parent,
@@ -105,7 +92,7 @@ final class Scope {
     @Nullable
     CommonTable findCommonTable(String name) {
         for (Scope scope = this; scope != null; scope = scope.parent) {
-            if (scope.commonTable != null && scope.commonTable.node.name().equals(name)) {
+            if (scope.commonTable != null && scope.commonTable.getName().equals(name)) {
                 return scope.commonTable;
             }
         }

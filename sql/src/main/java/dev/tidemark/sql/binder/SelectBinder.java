@@ -6,10 +6,10 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.ColumnSets;
-import dev.tidemark.sql.logical.PlanImporter;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
@@ -131,6 +131,6 @@ final class SelectBinder {
                 .filter(column -> readIds.get(column.index()))
                 .toList();
         relation = Relations.keepFirstRow(
-                groups.relation(), groups.columns(), PlanImporter.breakTies(context.toSortKeys(order), selected));
+                groups.relation(), groups.columns(), Repeatability.breakTies(context.toSortKeys(order), selected));
     }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Comparison;
@@ -16,6 +17,7 @@ import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
@@ -70,7 +72,11 @@ final class SubqueryBinder {
                         Relations.concat(calls, List.of(AggregateCall.COUNT_ROWS))),
                 false);
         return Relations.mapAll(
-                values, value -> Guards.raiseIf(Guards.createExceedsOne(rowCount), TOO_MANY_ROWS, value));
+                values,
+                value -> Guards.raiseIf(
+                        new Comparison(ComparisonOperator.GREATER, rowCount, new Constant(1L, SqlType.INT8)),
+                        TOO_MANY_ROWS,
+                        value));
     }
 
     private static boolean hasAtMostOneRow(Relation relation) {
@@ -105,6 +111,8 @@ final class SubqueryBinder {
     Expression bindQuantified(ExpressionNode.Quantified node, QueryNode query) {
         List<Expression> left = Relations.mapAll(binder.bindElements(node.left()), deferred::addComputed);
         Projection subquery = bindQuery(query).materialize(context);
+        BitSet notNullIds = RelationProperties.findNotNullColumns(subquery.relation());
+        boolean isRightNullable = subquery.columns().stream().anyMatch(column -> !notNullIds.get(column.index()));
         if (left.size() != subquery.columns().size()) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR,
@@ -112,16 +120,20 @@ final class SubqueryBinder {
         }
         Expression comparison = binder.coerceArgument(
                 binder.compareRows(node.operator(), left, subquery.columns()), SqlType.BOOLEAN, "ANY or ALL");
-        Expression hasUnknown = bindHasUnknown(Relations.mapAll(left, context::refreshType), subquery, comparison);
+        if (isRightNullable || left.size() > 1) {
+            // The two tests read separate copies, which must have the same rows.
+            subquery = new Projection(Repeatability.breakAllTies(subquery.relation()), subquery.columns());
+        }
+        Expression hasUnknown =
+                bindHasUnknown(Relations.mapAll(left, context::refreshType), subquery, comparison, isRightNullable);
         Expression hasMatch = deferred.addExists(Relations.createFilter(
                 subquery.relation(), Predicates.normalize(node.isAll() ? new Expression.Not(comparison) : comparison)));
         Expression any = new Expression.Or(List.of(hasMatch, new Expression.And(List.of(Predicates.NULL, hasUnknown))));
         return node.isAll() ? new Expression.Not(any) : any;
     }
 
-    private Expression bindHasUnknown(List<Expression> left, Projection subquery, Expression comparison) {
-        BitSet notNullIds = RelationProperties.findNotNullColumns(subquery.relation());
-        boolean isRightNullable = subquery.columns().stream().anyMatch(column -> !notNullIds.get(column.index()));
+    private Expression bindHasUnknown(
+            List<Expression> left, Projection subquery, Expression comparison, boolean isRightNullable) {
         Expression isLeftNull =
                 Expressions.foldConstants(Predicates.combineDisjuncts(Relations.mapAll(left, Expression.IsNull::new)));
         if (comparison instanceof Comparison) {
@@ -144,6 +156,6 @@ final class SubqueryBinder {
     }
 
     private BoundQuery bindQuery(QueryNode query) {
-        return new QueryBinder(context, false).bindQuery(query, binder.getScope());
+        return new QueryBinder(context).bindQuery(query, binder.getScope());
     }
 }

@@ -61,11 +61,7 @@ final class UpdateBinder {
                         .mapToObj(position ->
                                 assigned.getOrDefault(position, scan.columns().get(position)))
                         .toList());
-        Expression checked = Guards.checkConstraints(
-                scan.table(),
-                newRow.columns(),
-                assigned.keySet().stream().mapToInt(Integer::intValue),
-                BoundWrite.createRow(newRow.columns()));
+        Expression checked = target.checkUpdatedRow(newRow.columns(), assigned.keySet());
         return target.finishWrite(newRow, BoundWrite.createRow(scan.columns()), checked, others.fields());
     }
 

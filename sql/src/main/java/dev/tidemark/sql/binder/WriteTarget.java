@@ -18,6 +18,7 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,12 @@ final class WriteTarget {
     /** Returns {@code value}, unless the new {@code row} violates a constraint. */
     Expression checkNewRow(List<Column> row, Expression value) {
         return Guards.checkConstraints(table, row, IntStream.range(0, row.size()), value);
+    }
+
+    /** Returns {@code row} as a record, unless it violates a constraint. Only the columns at {@code assignedPositions} can have become NULL. */
+    Expression checkUpdatedRow(List<Column> row, Set<Integer> assignedPositions) {
+        return Guards.checkConstraints(
+                table, row, assignedPositions.stream().mapToInt(Integer::intValue), BoundWrite.createRow(row));
     }
 
     /** Adds the RETURNING clause, which sees {@code row} as the table, and {@code otherFields}. */

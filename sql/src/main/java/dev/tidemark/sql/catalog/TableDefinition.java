@@ -6,7 +6,9 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A stored table, hash-partitioned by its primary key. Ids are unique among all catalog objects and never reused. */
 public record TableDefinition(
@@ -46,6 +48,26 @@ public record TableDefinition(
             String primaryKeyName) {
         return new TableDefinition(
                 id, name, kind, columns, primaryKey, primaryKeyName, List.of(), List.of(), List.of(), List.of());
+    }
+
+    /** Returns the columns of the primary key, and then those of each index. */
+    public List<List<Integer>> listKeys() {
+        return Stream.concat(Stream.of(primaryKey), indexes.stream().map(Index::columns))
+                .toList();
+    }
+
+    /**
+     * Returns the best key prefix that consists of {@code fixed} columns and at least one other of {@code candidates}: the
+     * complete primary key, or else the longest. It is empty if there is none.
+     */
+    public List<Integer> findKeyPrefix(List<Integer> fixed, List<Integer> candidates) {
+        return listKeys().stream()
+                .map(key -> key.stream()
+                        .takeWhile(column -> candidates.contains(column) || fixed.contains(column))
+                        .toList())
+                .filter(prefix -> !fixed.containsAll(prefix))
+                .max(Comparator.comparingInt(prefix -> prefix.equals(primaryKey) ? Integer.MAX_VALUE : prefix.size()))
+                .orElse(List.of());
     }
 
     public Bytes encodePrimaryKey(Row row) {

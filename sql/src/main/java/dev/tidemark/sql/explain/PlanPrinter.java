@@ -1,5 +1,6 @@
 package dev.tidemark.sql.explain;
 
+import com.google.common.base.Ascii;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
@@ -7,16 +8,19 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.ExpressionPrinter;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plan.JoinKind;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,9 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Renders a plan as the indented tree of EXPLAIN. A computed column is named {@code #n} where it is defined. */
 public final class PlanPrinter {
-    private static final ExpressionPrinter NO_COLUMNS = new ExpressionPrinter(List.of());
+    private static final int MAX_EXPRESSION_LENGTH = 500;
 
     private final Catalog catalog;
+
+    /** For each scan that a join above it narrows, the columns that the join's keys determine. */
+    private final Map<Plan, List<Integer>> joinKeysByScan = new IdentityHashMap<>();
+
     private int computedColumnCount;
 
     /** One operator: its first line, its further lines, its inputs and the names of its output columns. */
@@ -80,7 +88,7 @@ public final class PlanPrinter {
                 row = checked.otherwise();
             }
             if (!(row instanceof Constant constant && constant.value() == null)) {
-                details.add(label + createPrinter(input).formatExpression(row));
+                details.add(label + formatExpression(input.columnNames(), row));
             }
         });
         return new Node(title, details, List.of(input), List.of());
@@ -93,8 +101,8 @@ public final class PlanPrinter {
                         "Values: "
                                 + (values.rows().size() == 1
                                         ? "("
-                                                + NO_COLUMNS.formatList(
-                                                        values.rows().getFirst()) + ")"
+                                                + formatList(
+                                                        List.of(), values.rows().getFirst()) + ")"
                                         : values.rows().size() + " rows"),
                         List.of(),
                         List.of(),
@@ -108,12 +116,12 @@ public final class PlanPrinter {
                         List.of(),
                         List.of(),
                         createNames(scan.types().size()));
-            case Plan.Scan scan -> describeScan(catalog.getTable(scan.tableId()), scan.access(), scan.filter());
+            case Plan.Scan scan -> describeScan(scan, catalog.getTable(scan.tableId()), scan.access(), scan.filter());
             case Plan.ViewScan scan ->
-                describeScan(catalog.getFragment(scan.fragmentId()).table(), scan.access(), scan.filter());
+                describeScan(scan, catalog.getFragment(scan.fragmentId()).table(), scan.access(), scan.filter());
             case Plan.Filter filter -> {
                 Node input = describe(filter.input());
-                yield createNode("Filter: " + createPrinter(input).formatExpression(filter.predicate()), input);
+                yield createNode("Filter: " + formatExpression(input.columnNames(), filter.predicate()), input);
             }
             case Plan.Project project -> describeProject(project);
             case Plan.FlatMap flatMap -> {
@@ -122,8 +130,8 @@ public final class PlanPrinter {
                         createNames(flatMap.types().size() - input.columnNames().size());
                 yield new Node(
                         "Expand: " + String.join(", ", names) + " := "
-                                + ExpressionPrinter.getFunctionName(flatMap.function()) + "("
-                                + createPrinter(input).formatList(flatMap.arguments()) + ")",
+                                + flatMap.function().replaceAll("\\(.*|\\$", "") + "("
+                                + formatList(input.columnNames(), flatMap.arguments()) + ")",
                         List.of(),
                         List.of(input),
                         Relations.concat(input.columnNames(), names));
@@ -147,7 +155,7 @@ public final class PlanPrinter {
         };
     }
 
-    private static Node describeScan(TableDefinition table, AccessPath access, @Nullable Expression filter) {
+    private Node describeScan(Plan scan, TableDefinition table, AccessPath access, @Nullable Expression filter) {
         List<String> names =
                 table.columns().stream().map(ColumnDefinition::name).toList();
         List<String> details = new ArrayList<>();
@@ -166,8 +174,12 @@ public final class PlanPrinter {
                 yield "Range scan on " + table.name() + " using " + findIndexName(table, range.columns());
             }
         };
+        List<Integer> lookupColumns = findLookupColumns(table, access, joinKeysByScan.getOrDefault(scan, List.of()));
+        if (!lookupColumns.isEmpty()) {
+            title = "Join lookup on " + table.name() + " using " + findIndexName(table, lookupColumns);
+        }
         if (filter != null) {
-            details.add("Filter: " + new ExpressionPrinter(names).formatExpression(filter));
+            details.add("Filter: " + formatExpression(names, filter));
         }
         return new Node(
                 title,
@@ -176,17 +188,43 @@ public final class PlanPrinter {
                 names.stream().map(name -> table.name() + "." + name).toList());
     }
 
+    /** Returns the best index prefix that join keys complete, or no columns if the access path is used as it is. */
+    private static List<Integer> findLookupColumns(
+            TableDefinition table, AccessPath access, List<Integer> joinColumns) {
+        List<Integer> fixed = access instanceof AccessPath.Equal equal ? equal.columns() : List.of();
+        return !fixed.isEmpty() && fixed.equals(table.primaryKey())
+                ? List.of()
+                : table.findKeyPrefix(fixed, joinColumns);
+    }
+
+    private void traceJoinKeys(Plan plan, List<Integer> columns) {
+        if (plan instanceof Plan.Scan || plan instanceof Plan.ViewScan) {
+            joinKeysByScan.put(plan, columns);
+        } else if (plan instanceof Plan.Join join && join.kind() != JoinKind.FULL) {
+            int leftWidth = join.left().types().size();
+            traceJoinKeys(
+                    join.left(),
+                    columns.stream().filter(column -> column < leftWidth).toList());
+        } else {
+            List<Integer> inputColumns = columns.stream()
+                    .map(column -> Plans.findInputColumn(plan, column))
+                    .filter(column -> column >= 0)
+                    .toList();
+            Plans.getInputs(plan).forEach(input -> traceJoinKeys(input, inputColumns));
+        }
+    }
+
     private static String formatCandidates(Expression array) {
         return switch (array) {
             case Expression.Tuple tuple
             when tuple.elements().size() == 1 ->
-                " = " + NO_COLUMNS.formatExpression(tuple.elements().getFirst());
+                " = " + formatExpression(List.of(), tuple.elements().getFirst());
             case Constant constant
             when constant.value() instanceof Row row && row.getWidth() == 1 ->
                 " = "
-                        + NO_COLUMNS.formatExpression(
-                                new Constant(row.get(0), array.type().toElementType()));
-            default -> " = ANY (" + NO_COLUMNS.formatExpression(array) + ")";
+                        + formatExpression(
+                                List.of(), new Constant(row.get(0), array.type().toElementType()));
+            default -> " = ANY (" + formatExpression(List.of(), array) + ")";
         };
     }
 
@@ -194,18 +232,18 @@ public final class PlanPrinter {
         List<String> conditions = new ArrayList<>();
         for (int index = 0; index < range.prefix().size(); index++) {
             conditions.add(names.get(range.columns().get(index)) + " = "
-                    + NO_COLUMNS.formatExpression(range.prefix().get(index)));
+                    + formatExpression(List.of(), range.prefix().get(index)));
         }
         String name = names.get(range.columns().getLast());
         if (range.lower() != null) {
             conditions.add(name
                     + (range.lower().inclusive() ? " >= " : " > ")
-                    + NO_COLUMNS.formatExpression(range.lower().value()));
+                    + formatExpression(List.of(), range.lower().value()));
         }
         if (range.upper() != null) {
             conditions.add(name
                     + (range.upper().inclusive() ? " <= " : " < ")
-                    + NO_COLUMNS.formatExpression(range.upper().value()));
+                    + formatExpression(List.of(), range.upper().value()));
         }
         return String.join(" AND ", conditions);
     }
@@ -234,6 +272,11 @@ public final class PlanPrinter {
     }
 
     private Node describeJoin(Plan.Join join) {
+        if (join.kind() != JoinKind.FULL) {
+            traceJoinKeys(
+                    join.right(),
+                    join.keys().stream().map(Plan.JoinKey::rightColumn).toList());
+        }
         Node left = describe(join.left());
         Node right = describe(join.right());
         List<String> names = Relations.concat(left.columnNames(), right.columnNames());
@@ -244,9 +287,8 @@ public final class PlanPrinter {
                 .collect(Collectors.joining(" AND "));
         String kind =
                 join.kind().name().charAt(0) + join.kind().name().substring(1).toLowerCase(Locale.ROOT);
-        List<String> details = join.residual() == null
-                ? List.of()
-                : List.of("Condition: " + new ExpressionPrinter(names).formatExpression(join.residual()));
+        List<String> details =
+                join.residual() == null ? List.of() : List.of("Condition: " + formatExpression(names, join.residual()));
         return new Node(
                 kind + " join" + (keys.isEmpty() ? "" : " on " + keys),
                 details,
@@ -256,7 +298,7 @@ public final class PlanPrinter {
 
     private Node describeAggregate(Plan.Aggregate aggregate) {
         Node input = describe(aggregate.input());
-        ExpressionPrinter printer = createPrinter(input);
+
         List<String> details = new ArrayList<>();
         List<String> keyNames = aggregate.keys().stream()
                 .map(key -> nameExpression(key, input, details))
@@ -265,8 +307,10 @@ public final class PlanPrinter {
         for (int index = 0; index < callNames.size(); index++) {
             AggregateCall call = aggregate.aggregates().get(index);
             details.add(callNames.get(index) + " := " + call.function() + "(" + (call.distinct() ? "DISTINCT " : "")
-                    + (call.arguments().isEmpty() ? "*" : printer.formatList(call.arguments())) + ")"
-                    + (call.filter() == null ? "" : " FILTER (WHERE " + printer.formatExpression(call.filter()) + ")"));
+                    + (call.arguments().isEmpty() ? "*" : formatList(input.columnNames(), call.arguments())) + ")"
+                    + (call.filter() == null
+                            ? ""
+                            : " FILTER (WHERE " + formatExpression(input.columnNames(), call.filter()) + ")"));
         }
         return new Node(
                 keyNames.isEmpty() ? "Aggregate" : "Group by " + String.join(", ", keyNames),
@@ -278,8 +322,8 @@ public final class PlanPrinter {
     private Node describeTopK(Plan.TopK topK) {
         Node input = describe(topK.input());
         return createNode(
-                "Limit " + (topK.limit() == null ? "ALL" : NO_COLUMNS.formatExpression(topK.limit()))
-                        + (topK.offset() == null ? "" : " offset " + NO_COLUMNS.formatExpression(topK.offset()))
+                "Limit " + (topK.limit() == null ? "ALL" : formatExpression(List.of(), topK.limit()))
+                        + (topK.offset() == null ? "" : " offset " + formatExpression(List.of(), topK.offset()))
                         + (topK.groupColumns().isEmpty()
                                 ? ""
                                 : topK.groupColumns().stream()
@@ -301,7 +345,7 @@ public final class PlanPrinter {
 
     /** Returns the name of a column, or else a new name whose definition it adds to {@code definitions}. */
     private String nameExpression(Expression expression, Node input, List<String> definitions) {
-        String text = createPrinter(input).formatExpression(expression);
+        String text = formatExpression(input.columnNames(), expression);
         if (Expressions.stripRelabeling(expression) instanceof Column) {
             return text;
         }
@@ -316,8 +360,15 @@ public final class PlanPrinter {
                 .toList();
     }
 
-    private static ExpressionPrinter createPrinter(Node input) {
-        return new ExpressionPrinter(input.columnNames());
+    private static String formatExpression(List<String> columnNames, Expression expression) {
+        return Ascii.truncate(
+                ExpressionPrinter.printExpression(expression, columnNames::get), MAX_EXPRESSION_LENGTH, "...");
+    }
+
+    private static String formatList(List<String> columnNames, List<Expression> expressions) {
+        return expressions.stream()
+                .map(expression -> formatExpression(columnNames, expression))
+                .collect(Collectors.joining(", "));
     }
 
     private static Node createNode(String title, Node input) {

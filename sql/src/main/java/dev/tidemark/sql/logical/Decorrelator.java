@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class Decorrelator {
     private static final Expression ZERO = new Constant(0L, SqlType.INT8);
 
+    private static final int MAX_COPIED_OPERATOR_COUNT = 24;
+
     private final PlanningContext context;
 
     public Decorrelator(PlanningContext context) {
@@ -54,7 +56,7 @@ public final class Decorrelator {
         Relation result = applyToEachRow(domain.values().relation(), domain.dependent());
         return new Relation.Join(
                 kind,
-                left,
+                domain.outer(),
                 result != null ? result : applyToDomain(domain.values(), domain.dependent()),
                 Relations.concat(domain.conditions(), conditions));
     }
@@ -101,8 +103,10 @@ public final class Decorrelator {
                 new Relation.Aggregate(aggregate.input(), List.of(), groupedColumns, aggregate.calls());
         PredicateLifter.Lifted grouped =
                 new PredicateLifter(context, Relations.getOutputIds(left)).liftThroughAggregate(renamed);
+        Relation outer = left;
         if (grouped == null) {
             Domain domain = createDomain(left, renamed);
+            outer = domain.outer();
             grouped =
                     new PredicateLifter.Lifted(applyToDomain(domain.values(), domain.dependent()), domain.conditions());
         }
@@ -115,7 +119,7 @@ public final class Decorrelator {
                             : column);
         }
         return Relations.createExtend(
-                new Relation.Join(JoinKind.LEFT, left, grouped.relation(), grouped.predicates()),
+                new Relation.Join(JoinKind.LEFT, outer, grouped.relation(), grouped.predicates()),
                 aggregate.columns(),
                 results);
     }
@@ -178,13 +182,14 @@ public final class Decorrelator {
                 copy.columns());
     }
 
-    private Domain createDomain(Relation left, Relation right) {
+    private Domain createDomain(Relation original, Relation right) {
+        Relation left = Repeatability.breakAllTies(original);
         BitSet readIds = Relations.collectAllIds(right);
         List<Column> correlated = Relations.getOutputs(left).stream()
                 .filter(column -> readIds.get(column.index()))
                 .toList();
         Relation source = findDomainSource(left, ColumnSets.collectIds(correlated));
-        if (isNumbered(source)) {
+        if (Repeatability.hasUnrepeatableNumbers(source)) {
             throw SqlException.createUnsupported(
                     "this correlated subquery over rows that a volatile function or an identity column produces");
         }
@@ -198,40 +203,41 @@ public final class Decorrelator {
                         .toPredicate())
                 .toList();
         return new Domain(
-                values, Relations.renameColumns(right, ColumnSets.mapById(correlated, values.columns())), conditions);
-    }
-
-    /** A copy of such a tree may number its rows differently, and then has other values. */
-    private static boolean isNumbered(Relation relation) {
-        return relation instanceof Relation.Ordinal
-                || Relations.getInputs(relation).stream().anyMatch(Decorrelator::isNumbered);
+                left,
+                values,
+                Relations.renameColumns(right, ColumnSets.mapById(correlated, values.columns())),
+                conditions);
     }
 
     /**
      * Returns a part of {@code relation} that has at least its values of the columns {@code ids}. Without this, each subquery would
-     * copy all earlier ones. It keeps the operators that remove rows selectively, and those that produce NULLs.
+     * copy all earlier ones. An operator that may be selective is kept, unless the tree below it is large or cannot be copied.
      */
     private static Relation findDomainSource(Relation relation, BitSet ids) {
         boolean isSkippable = switch (relation) {
             case Relation.Extend _, Relation.Ordinal _ -> true;
-            case Relation.Join join ->
-                join.kind() == JoinKind.LEFT
-                        || (join.kind() != JoinKind.FULL && isNumbered(join))
-                        || join.kind() == JoinKind.ANTI
-                        || (join.kind() == JoinKind.INNER
-                                && join.conditions().isEmpty()
-                                && RelationProperties.hasExactlyOneRow(join.right()));
-            default -> isNumbered(relation);
+            case Relation.Join join when join.kind() == JoinKind.FULL -> false;
+            case Relation.Join join
+            when join.kind() == JoinKind.LEFT
+                    || join.kind() == JoinKind.ANTI
+                    || (join.conditions().isEmpty() && RelationProperties.hasExactlyOneRow(join.right())) -> true;
+            default ->
+                Relations.countOperators(relation) > MAX_COPIED_OPERATOR_COUNT
+                        || Repeatability.hasUnrepeatableNumbers(relation);
         };
-        if (!isSkippable) {
-            return relation;
+        List<Relation> inputs = isSkippable ? Relations.getInputs(relation) : List.of();
+        for (Relation input : relation instanceof Relation.Join join && join.kind() != JoinKind.INNER
+                ? inputs.stream().limit(1).toList()
+                : inputs) {
+            BitSet missingIds = (BitSet) ids.clone();
+            missingIds.andNot(Relations.getOutputIds(input));
+            if (missingIds.isEmpty()) {
+                return findDomainSource(input, ids);
+            }
         }
-        Relation input = Relations.getInputs(relation).getFirst();
-        BitSet missingIds = (BitSet) ids.clone();
-        missingIds.andNot(Relations.getOutputIds(input));
-        return missingIds.isEmpty() ? findDomainSource(input, ids) : relation;
+        return relation;
     }
 
-    /** The distinct correlated {@code values}, the right input rewritten to read them, and the {@code conditions} that join them back. */
-    private record Domain(Projection values, Relation dependent, List<Expression> conditions) {}
+    /** The left input in a form that its copy agrees with, its distinct correlated {@code values}, the right input rewritten to read them, and the {@code conditions} that join them back. */
+    private record Domain(Relation outer, Projection values, Relation dependent, List<Expression> conditions) {}
 }

@@ -8,9 +8,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plan.JoinKind;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +79,7 @@ public final class PlanImporter {
                                 topK.groupColumns().stream()
                                         .map(input.columns()::get)
                                         .toList(),
-                                breakTies(order, input.columns()),
+                                Repeatability.breakTies(order, input.columns()),
                                 topK.limit(),
                                 topK.offset()),
                         input.columns());
@@ -97,18 +95,6 @@ public final class PlanImporter {
                         Relations.concat(input.columns(), List.of(column)));
             }
         };
-    }
-
-    /** Appends {@code columns} to {@code order}, so that a LIMIT keeps the same rows whichever columns its reader uses. */
-    public static List<AggregateCall.Ordering> breakTies(
-            List<AggregateCall.Ordering> order, List<? extends Expression> columns) {
-        Set<Expression> keys = new HashSet<>(Relations.getSortKeys(order));
-        return Relations.concat(
-                order,
-                columns.stream()
-                        .filter(keys::add)
-                        .map(column -> new AggregateCall.Ordering(column, false, false))
-                        .toList());
     }
 
     private Projection importFilter(Projection input, @Nullable Expression predicate) {

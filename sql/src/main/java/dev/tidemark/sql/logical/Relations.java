@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +117,18 @@ public final class Relations {
         BitSet ids = collectOwnIds(relation);
         getInputs(relation).forEach(input -> ids.or(collectAllIds(input)));
         return ids;
+    }
+
+    public static int countOperators(Relation relation) {
+        return 1
+                + getInputs(relation).stream()
+                        .mapToInt(Relations::countOperators)
+                        .sum();
+    }
+
+    public static boolean containsNode(Relation relation, Predicate<Relation> predicate) {
+        return predicate.test(relation)
+                || getInputs(relation).stream().anyMatch(input -> containsNode(input, predicate));
     }
 
     public static Relation mapInputs(Relation relation, UnaryOperator<Relation> mapper) {

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.optimizer;
 
-import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
@@ -76,20 +75,13 @@ final class AccessPathSelector {
     private static Read selectRead(Relation.Scan scan, List<Expression> predicates) {
         AccessPathSelector selector = new AccessPathSelector(scan, predicates);
         Read best = new Read(new AccessPath.Full(), predicates, CostModel.TABLE_ROW_COUNT);
-        for (List<Integer> key : getKeys(scan.table())) {
+        for (List<Integer> key : scan.table().listKeys()) {
             Read candidate = selector.matchKey(key, predicates);
             if (candidate != null && candidate.rowCount() < best.rowCount()) {
                 best = candidate;
             }
         }
         return best;
-    }
-
-    /** Returns the columns of the primary key, and then those of each index. */
-    static List<List<Integer>> getKeys(TableDefinition table) {
-        return Relations.concat(
-                List.of(table.primaryKey()),
-                table.indexes().stream().map(TableDefinition.Index::columns).toList());
     }
 
     private @Nullable Read matchKey(List<Integer> key, List<Expression> predicates) {

@@ -109,7 +109,7 @@ final class CostModel {
     private static double estimateRowsPerLookup(Relation relation, BitSet keyIds) {
         return switch (relation) {
             case Relation.Scan scan ->
-                AccessPathSelector.getKeys(scan.table()).stream()
+                scan.table().listKeys().stream()
                         .mapToDouble(key -> {
                             int prefixLength = (int) scan.getColumns(key).stream()
                                     .takeWhile(column -> keyIds.get(column.index()))

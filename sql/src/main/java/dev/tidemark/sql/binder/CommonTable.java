@@ -1,0 +1,78 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.Repeatability;
+import dev.tidemark.sql.syntax.FromNode;
+import dev.tidemark.sql.syntax.QueryNode;
+import org.jspecify.annotations.Nullable;
+
+/** A WITH query. It is bound once, and each reference gets a copy that is optimized for that use. */
+final class CommonTable {
+    private final BindContext context;
+    private final QueryNode.CommonTable node;
+    private final Scope definitionScope;
+    private FromBinder.@Nullable Source definition;
+    private int referenceCount;
+    private boolean isShared;
+
+    CommonTable(BindContext context, QueryNode.CommonTable node, Scope definitionScope) {
+        this.context = context;
+        this.node = node;
+        this.definitionScope = definitionScope;
+    }
+
+    String getName() {
+        return node.name();
+    }
+
+    FromBinder.Source bindDefinition() {
+        if (definition == null) {
+            FromBinder.Source source = new FromBinder(context, definitionScope)
+                    .createSource(null, new QueryBinder(context).bindQuery(node.query(), definitionScope));
+            definition = FromBinder.applyAlias(
+                    isShared
+                            ? new FromBinder.Source(
+                                    Repeatability.breakAllTies(source.relation()), source.fields(), source.order())
+                            : source,
+                    new FromNode.Alias(node.name(), node.columnNames()));
+        }
+        return definition;
+    }
+
+    FromBinder.Source bindReference() {
+        FromBinder.Source source = bindDefinition();
+        if (++referenceCount == 1) {
+            return source;
+        }
+        if (Repeatability.hasUnrepeatableNumbers(source.relation())) {
+            throw SqlException.createUnsupported(
+                    "a second reference to a WITH query that applies a volatile function to the rows of a table");
+        }
+        Projection copy = context.getPlanning()
+                .copy(new Projection(
+                        source.relation(),
+                        source.fields().stream().map(Scope.Field::column).toList()));
+        return new FromBinder.Source(
+                copy.relation(),
+                FromBinder.createFields(
+                        node.name(),
+                        source.fields().stream().map(Scope.Field::name).toList(),
+                        copy.columns()));
+    }
+
+    /** Returns whether the references could see different rows of a LIMIT. That is known only after all of them are bound. */
+    boolean hasDivergentReferences() {
+        return referenceCount > 1
+                && Relations.containsNode(bindDefinition().relation(), Relation.TopK.class::isInstance);
+    }
+
+    /** Prepares for binding the references again, this time with a total order for each LIMIT if there are several. */
+    void restart() {
+        isShared = referenceCount > 1;
+        referenceCount = 0;
+        definition = null;
+    }
+}

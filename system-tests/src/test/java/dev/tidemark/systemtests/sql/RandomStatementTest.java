@@ -1,0 +1,129 @@
+package dev.tidemark.systemtests.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.systemtests.fixture.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Sends the same seeded queries, writes and atomic batches to a cluster and to PostgreSQL, where each materialized view is a plain one.
+ * {@code -Dsql.seedCount=N -Dsql.firstSeed=S} runs other seeds.
+ */
+class RandomStatementTest {
+    private static final int STEP_COUNT = 150;
+    private static final int VIEW_COUNT = 3;
+
+    /** A statement that violates several constraints may report any of them. */
+    private static final Set<String> CONSTRAINT_STATES = Set.of("21000", "23502", "23505", "23514");
+
+    private static TestCluster cluster;
+
+    private final List<String> relationNames = new ArrayList<>(WriteGenerator.TABLE_NAMES);
+    private DatabasePair databases;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = TestCluster.start(3);
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("sql.firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("sql.seedCount", 8));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void agreesWithPostgres(long seed) throws SQLException {
+        QueryGenerator queries = new QueryGenerator(new SplittableRandom(seed), relationNames);
+        WriteGenerator writes = new WriteGenerator(queries);
+        try (DatabasePair pair = new DatabasePair(cluster, seed % 2 == 0)) {
+            databases = pair;
+            WriteGenerator.SCHEMA.forEach(this::compareStatement);
+            for (int index = 0; index < 40; index++) {
+                compareStatement("INSERT INTO " + queries.chooseFrom(WriteGenerator.TABLE_NAMES) + " VALUES "
+                        + writes.generateRows(1));
+            }
+            for (int step = 0; step < STEP_COUNT; step++) {
+                if (step % (STEP_COUNT / VIEW_COUNT) == 0) {
+                    createView(queries);
+                }
+                if (queries.isChosen(65)) {
+                    compareQuery(queries);
+                } else {
+                    compareWrites(queries.isChosen(20) ? queries.choose(2, 3, 5) : 1, writes);
+                }
+            }
+        }
+    }
+
+    private void createView(QueryGenerator queries) {
+        String name = "view_" + queries.createAlias();
+        String definition =
+                "VIEW " + name + " AS " + queries.generateQuery(QueryGenerator.Scope.EMPTY, queries.choose(1, 1, 2));
+        if (StatementOutcome.execute(databases.getPostgres(), "CREATE " + definition, false)
+                        .sqlState()
+                == null) {
+            String text = (queries.isChosen(75) ? "CREATE MATERIALIZED " : "CREATE ") + definition;
+            assertThat(StatementOutcome.execute(databases.getTidemark(), text, false)
+                            .message())
+                    .as(text)
+                    .isNull();
+            relationNames.add(name);
+        }
+    }
+
+    private void compareQuery(QueryGenerator queries) {
+        String query = queries.generateQuery(QueryGenerator.Scope.EMPTY, queries.choose(1, 2, 2, 3));
+        if (queries.isChosen(20)) {
+            compareText("SELECT * FROM (" + query + ") q" + queries.generateTotalOrder(), true);
+        } else {
+            compareStatement(query);
+        }
+    }
+
+    private void compareWrites(int statementCount, WriteGenerator writes) {
+        StatementOutcome.execute(
+                databases.getTidemark(),
+                "SET tidemark.pipeline_mode = " + (statementCount > 1 ? "atomic" : "split"),
+                false);
+        String text =
+                Stream.generate(writes::generateWrite).limit(statementCount).collect(Collectors.joining("; "));
+        compareStatement(text);
+        relationNames.forEach(name -> compareStatement("TABLE " + name + " /* after: " + text + " */"));
+    }
+
+    private void compareStatement(String text) {
+        compareText(text, false);
+    }
+
+    private void compareText(String text, boolean isOrdered) {
+        StatementOutcome expected = StatementOutcome.execute(databases.getPostgres(), text, isOrdered);
+        if ("0A000".equals(expected.sqlState())) {
+            // PostgreSQL cannot plan some full joins.
+            return;
+        }
+        StatementOutcome actual = StatementOutcome.execute(databases.getTidemark(), text, isOrdered);
+        boolean violateConstraints = Stream.of(expected, actual)
+                .allMatch(outcome -> CONSTRAINT_STATES.contains(String.valueOf(outcome.sqlState())));
+        if (!actual.agreesWith(expected) && !violateConstraints) {
+            assertThat(actual).as(text).isEqualTo(expected);
+        }
+    }
+}
