@@ -15,6 +15,8 @@ import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.PhaseTimer;
+import dev.tidemark.worker.TestLog;
+import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import java.util.HashMap;

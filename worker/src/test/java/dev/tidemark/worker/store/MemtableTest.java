@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.KeyCodec;
-import dev.tidemark.log.store.Snapshot;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
