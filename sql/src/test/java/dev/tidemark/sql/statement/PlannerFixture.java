@@ -49,6 +49,12 @@ public final class PlannerFixture {
         return this;
     }
 
+    public PlannerFixture copy() {
+        PlannerFixture copy = new PlannerFixture();
+        copy.catalog = catalog;
+        return copy;
+    }
+
     public Catalog getCatalog() {
         return catalog;
     }
@@ -70,10 +76,12 @@ public final class PlannerFixture {
     /** Returns the SQLSTATE and message with which {@code text} fails, or {@code no error}. */
     public String describeError(String text) {
         try {
-            if (StatementParser.parse(text).getFirst().kind() == StatementKind.DDL) {
-                applyDdl(text);
-            } else {
-                planStatement(text);
+            for (ParsedStatement statement : StatementParser.parse(text)) {
+                if (statement.kind() == StatementKind.DDL) {
+                    applyDdl(statement.text());
+                } else {
+                    planner.plan(statement, catalog, List.of());
+                }
             }
             return "no error";
         } catch (SqlException e) {

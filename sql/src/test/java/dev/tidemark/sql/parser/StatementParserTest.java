@@ -1,0 +1,106 @@
+package dev.tidemark.sql.parser;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.syntax.ParsedStatement;
+import dev.tidemark.sql.syntax.SessionCommand;
+import dev.tidemark.sql.syntax.StatementKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StatementParserTest {
+    @Test
+    void splitsAtSemicolonsOutsideStringsAndComments() {
+        List<ParsedStatement> statements = StatementParser.parse("; SELECT ';' /* ; /* ; */ */ , \"a;\" ;; -- ;\n SELECT $x$;$$;$x$, $3");
+        assertThat(statements).extracting(ParsedStatement::text).containsExactly("SELECT ';' /* ; /* ; */ */ , \"a;\"", "SELECT $x$;$$;$x$, $3");
+        assertThat(statements).extracting(ParsedStatement::parameterCount).containsExactly(0, 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            INSERT INTO t VALUES (1)                                 | BLIND_WRITE          | INSERT 0
+            INSERT INTO t SELECT * FROM generate_series(1, 9)        | BLIND_WRITE          | INSERT 0
+            WITH u AS (SELECT 1) INSERT INTO t SELECT * FROM u       | BLIND_WRITE          | INSERT 0
+            WITH u AS (TABLE u) INSERT INTO t SELECT * FROM u        | READ_DEPENDENT_WRITE | INSERT 0
+            INSERT INTO t VALUES ((SELECT 1 FROM u WHERE false))     | READ_DEPENDENT_WRITE | INSERT 0
+            INSERT INTO t VALUES (1) RETURNING (SELECT 1 FROM u)     | READ_DEPENDENT_WRITE | INSERT 0
+            INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING          | READ_DEPENDENT_WRITE | INSERT 0
+            DELETE FROM t WHERE false                                | READ_DEPENDENT_WRITE | DELETE
+            TRUNCATE t, u                                            | READ_DEPENDENT_WRITE | TRUNCATE TABLE
+            COPY t (a) FROM STDIN WITH CSV HEADER                    | BLIND_WRITE          | COPY
+            COPY (SELECT 1) TO STDOUT (FORMAT csv)                   | QUERY                | COPY
+            EXPLAIN UPDATE t SET a = 1                               | QUERY                | EXPLAIN
+            EXPLAIN (ANALYZE, VERBOSE) UPDATE t SET a = 1            | READ_DEPENDENT_WRITE | EXPLAIN
+            ((SELECT 1) UNION (SELECT 2)) ORDER BY 1                 | QUERY                | SELECT
+            SELECT ((SELECT 1) + 2), f((SELECT 1)), a<-1 FROM t AS OF 5 | QUERY             | SELECT
+            SUBSCRIBE t WITH (SNAPSHOT false, PROGRESS) AS OF 1      | SUBSCRIBE            | SUBSCRIBE
+            DROP MATERIALIZED VIEW IF EXISTS v CASCADE               | DDL                  | DROP MATERIALIZED VIEW
+            end work                                                 | SESSION              | COMMIT
+            """)
+    void classifiesByTextAlone(String text, StatementKind kind, String commandTag) {
+        assertThat(StatementParser.parse(text).getFirst()).extracting(ParsedStatement::kind, ParsedStatement::commandTag).containsExactly(kind, commandTag);
+    }
+
+    @Test
+    void parsesSessionCommands() {
+        assertThat(StatementParser.parse("SET LOCAL Tidemark.Request_Id TO 'It''s'; SET search_path = a, \"B\"; RESET TIME ZONE; BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; ROLLBACK TO s"))
+                .extracting(ParsedStatement::node)
+                .containsExactly(
+                        new SessionCommand.SetSetting("tidemark.request_id", "It's", true),
+                        new SessionCommand.SetSetting("search_path", "a, B", false),
+                        new SessionCommand.SetSetting("timezone", null, false),
+                        new SessionCommand.Begin(new SessionCommand.TransactionModes("read committed", true)),
+                        new SessionCommand.RollbackToSavepoint("s"));
+    }
+
+    @Test
+    void decodesEscapeStrings() {
+        assertThat(StatementParser.parse("SET a = E'\\n\\'''\\303\\xa9\\u00e9\\ud83d\\ude00\\U0001F600\\q'").getFirst().node()).isEqualTo(new SessionCommand.SetSetting("a", "\n''éé😀😀q", false));
+        assertThatThrownBy(() -> StatementParser.parse("SELECT E'\\xff'")).hasMessageContaining("invalid byte sequence");
+        assertThatThrownBy(() -> StatementParser.parse("SELECT E'\\ud83d'")).hasMessageContaining("invalid Unicode escape");
+    }
+
+    @Test
+    void reportsThePositionOfASyntaxErrorInCharacters() {
+        assertThatThrownBy(() -> StatementParser.parse("SELECT '😀'; SELECT 1 + FROM t")).isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.getError()).isEqualTo(SqlError.of(SqlState.SYNTAX_ERROR, "syntax error at or near \"FROM\"").withPosition(24)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT rank() OVER (ORDER BY a) FROM t                   | window function
+            SELECT sum(a) OVER w FROM t                              | window function
+            WITH RECURSIVE r AS (SELECT 1) TABLE r                   | WITH RECURSIVE
+            WITH d AS (DELETE FROM t RETURNING a) TABLE d            | data-modifying
+            SELECT a FROM t GROUP BY GROUPING SETS ((a), ())         | GROUPING SETS
+            SELECT * FROM t TABLESAMPLE system (1)                   | TABLESAMPLE
+            SELECT a INTO u FROM t                                   | SELECT INTO
+            SELECT a[1:2] FROM t                                     | array slice
+            SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY a)    | WITHIN GROUP
+            SELECT 1 FETCH FIRST 1 ROW WITH TIES                     | WITH TIES
+            CREATE TABLE t (a int REFERENCES u)                      | foreign key
+            CREATE TABLE t (a int, FOREIGN KEY (a) REFERENCES u)     | foreign key
+            CREATE TABLE t (a int UNIQUE DEFERRABLE)                 | deferrable
+            CREATE TABLE t (a int CHECK (a > 0) NOT ENFORCED)        | not enforced
+            CREATE TABLE t (a int UNIQUE NULLS NOT DISTINCT)         | NULLS
+            CREATE TABLE t (a int, EXCLUDE USING gist (a WITH =))    | exclusion
+            CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED)    | generated column
+            CREATE TABLE t (a int) PARTITION BY RANGE (a)            | partitioning
+            CREATE TEMP TABLE t (a int)                              | TEMP TABLE
+            CREATE UNIQUE INDEX ON t (a) WHERE a > 0                 | partial index
+            CREATE INDEX ON t (lower(a))                             | expression
+            ALTER TABLE t DROP COLUMN a                              | DROP COLUMN
+            ALTER TABLE t ALTER a TYPE text                          | TYPE
+            CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ $$      | FUNCTION
+            MERGE INTO t USING u ON true WHEN MATCHED THEN DELETE    | MERGE
+            LOCK TABLE t                                             | LOCK
+            COPY t FROM 'shipments.csv'                              | server-side file
+            """)
+    void namesUnsupportedFeatures(String text, String feature) {
+        assertThatThrownBy(() -> StatementParser.parse(text)).hasMessageContaining(feature).extracting(e -> ((SqlException) e).getState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    }
+}
