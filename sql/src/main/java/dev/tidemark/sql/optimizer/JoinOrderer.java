@@ -8,6 +8,7 @@ import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +63,8 @@ final class JoinOrderer {
         classifyPredicates();
         List<Input> inputs = leaves.stream().map(this::optimizeInput).toList();
         Tree best = inputs.stream()
-                .filter(input -> input.kind() == JoinKind.INNER || findSemiJoinKeys(input) != null)
+                .map(this::findDriver)
+                .filter(Objects::nonNull)
                 .sorted(Comparator.comparingDouble(input -> input.estimate().getTotal()))
                 .limit(MAX_START_COUNT)
                 .map(first -> buildTree(first, inputs))
@@ -163,6 +166,38 @@ final class JoinOrderer {
             keys.add(column);
         }
         return keys;
+    }
+
+    /**
+     * Returns what can come first in place of {@code input}, or null. For a selective semi join with further conditions, that is a copy with the
+     * equalities alone, and the semi join itself is still applied later.
+     */
+    private @Nullable Input findDriver(Input input) {
+        if (input.kind() == JoinKind.INNER || findSemiJoinKeys(input) != null) {
+            return input;
+        }
+        List<EquiCondition> keys = input.conditions().stream()
+                .map(condition -> EquiCondition.match(condition, input.ids()))
+                .filter(key -> key != null && key.inner() instanceof Column)
+                .toList();
+        if (input.kind() != JoinKind.SEMI
+                || keys.isEmpty()
+                || input.estimate().getTotal() >= CostModel.TABLE_ROW_COUNT
+                || Relations.containsNode(
+                        input.relation(), node -> node instanceof Relation.TopK || node instanceof Relation.Ordinal)) {
+            return null;
+        }
+        Projection copy = context.copy(new Projection(
+                input.relation(), keys.stream().map(key -> (Column) key.inner()).toList()));
+        List<Expression> conditions = IntStream.range(0, keys.size())
+                .mapToObj(index -> new EquiCondition(
+                                copy.columns().get(index),
+                                keys.get(index).outer(),
+                                keys.get(index).nullsMatch())
+                        .toPredicate())
+                .toList();
+        return new Input(
+                JoinKind.SEMI, copy.relation(), Relations.getOutputIds(copy.relation()), conditions, input.estimate());
     }
 
     private Tree buildTree(Input first, List<Input> inputs) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces literals by parameters, so that statements that differ only in their literals share a plan. It needs only the lexer.
  *
- * <p>A literal is replaced only where it follows an operator, or is an element of an IN list or of the VALUES of an INSERT. Ordinals,
+ * <p>A literal is replaced only where it follows an operator, or is an element of an IN list or of VALUES. Ordinals,
  * type modifiers, typed literals and function arguments therefore stay as they are.
  */
 public final class LiteralNormalizer {

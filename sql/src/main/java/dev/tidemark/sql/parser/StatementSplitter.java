@@ -23,11 +23,15 @@ final class StatementSplitter {
     /** Returns the tokens of the next statement that is not empty, or no tokens at the end of the text. */
     List<Token> readStatement() {
         List<Token> tokens = new ArrayList<>();
+        int selectCount = 0;
         for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
-            checkLimit(++tokenCount, Limits.MAX_TEXT_TOKENS, "query text");
+            checkLimit(++tokenCount, Limits.MAX_TEXT_TOKENS, "query text has more than %d tokens");
+            if (token.getType() == SqlLexer.SELECT) {
+                checkLimit(++selectCount, Limits.MAX_OPERATOR_COUNT, "statement has more than %d queries");
+            }
             if (token.getType() != SqlLexer.SEMICOLON) {
                 tokens.add(token);
-                checkLimit(tokens.size(), Limits.MAX_STATEMENT_TOKENS, "statement");
+                checkLimit(tokens.size(), Limits.MAX_STATEMENT_TOKENS, "statement has more than %d tokens");
             } else if (!tokens.isEmpty()) {
                 break;
             }
@@ -36,9 +40,9 @@ final class StatementSplitter {
         return tokens;
     }
 
-    private static void checkLimit(int count, int limit, String subject) {
+    private static void checkLimit(int count, int limit, String messageFormat) {
         if (count > limit) {
-            throw SqlError.of(SqlState.STATEMENT_TOO_COMPLEX, subject + " has more than " + limit + " tokens")
+            throw SqlError.of(SqlState.STATEMENT_TOO_COMPLEX, messageFormat.formatted(limit))
                     .withHint("Load large data with COPY, or pass arrays as parameters.")
                     .toException();
         }

@@ -24,7 +24,7 @@ final class UnsupportedSyntax {
     /** Each pattern is searched in the tokens around the failing one, which is preceded by {@code @}. */
     private static final List<Feature> FEATURES = List.of(
             new Feature("OVER @|@OVER|@WINDOW", "a window function"),
-            new Feature("WITHIN @GROUP|@WITHIN", "WITHIN GROUP"),
+            new Feature("WITHIN @?GROUP", "WITHIN GROUP"),
             new Feature("WITH RECURSIVE @", "WITH RECURSIVE"),
             new Feature("(AS|MATERIALIZED) @?\\( @?(INSERT|UPDATE|DELETE|MERGE)", "a data-modifying statement in WITH"),
             new Feature("GROUPING @?SETS", "GROUPING SETS"),

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.binder;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.expression.Expression.Constant;
@@ -8,8 +9,8 @@ import dev.tidemark.sql.expression.Expression.Parameter;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannedStatement;
-import org.junit.jupiter.api.Test;
 import dev.tidemark.sql.statement.PlannerFixture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,10 +34,16 @@ class BinderTest {
 
     @Test
     void reportsTheSettingsThatAStatementReadsAndChanges() {
-        assertThat(fixture.planStatement("SELECT 1 FROM holds WHERE created_at::date = '2027-01-01'").settingNames()).containsExactly("timezone");
+        assertThat(fixture.planStatement("SELECT 1 FROM holds WHERE created_at::date = '2027-01-01'")
+                        .settingNames())
+                .containsExactly("timezone");
         PlannedStatement statement = fixture.planStatement("SELECT set_config('tidemark.request_id', $1, false)");
         assertThat(statement.columns()).containsExactly(new ResultColumn("set_config", SqlType.TEXT));
-        assertThat(((Action.Query) statement.action()).settingChanges()).containsExactly(new Action.SettingChange(new Constant("tidemark.request_id", SqlType.TEXT), new Parameter(0, SqlType.TEXT), Expressions.FALSE));
+        assertThat(((Action.Query) statement.action()).settingChanges())
+                .containsExactly(new Action.SettingChange(
+                        new Constant("tidemark.request_id", SqlType.TEXT),
+                        new Parameter(0, SqlType.TEXT),
+                        Expressions.FALSE));
     }
 
     @ParameterizedTest

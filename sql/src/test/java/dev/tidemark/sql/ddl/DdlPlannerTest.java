@@ -2,6 +2,7 @@ package dev.tidemark.sql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.RelationNames;
@@ -12,24 +13,30 @@ import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.DdlStep;
+import dev.tidemark.sql.statement.PlannerFixture;
 import dev.tidemark.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import dev.tidemark.sql.statement.PlannerFixture;
 
 class DdlPlannerTest {
     private final PlannerFixture fixture = PlannerFixture.createFreight();
 
     @Test
     void uniqueIndexAddsItsKeyTableBeforeFillingIt() {
-        List<DdlStep.Result> steps = fixture.applyDdl("CREATE UNIQUE INDEX ON holds (reason)").getResults();
-        int keyTableId = getTable(fixture.getCatalog(), "holds").uniqueConstraints().getFirst().keyTableId();
+        List<DdlStep.Result> steps =
+                fixture.applyDdl("CREATE UNIQUE INDEX ON holds (reason)").getResults();
+        int keyTableId = getTable(fixture.getCatalog(), "holds")
+                .uniqueConstraints()
+                .getFirst()
+                .keyTableId();
         assertThat(steps).hasSize(2);
         assertThat(steps.getFirst().catalog().getTable(keyTableId).kind()).isEqualTo(TableKind.UNIQUE_KEYS);
-        assertThat(getTable(steps.getFirst().catalog(), "holds").uniqueConstraints()).isEmpty();
+        assertThat(getTable(steps.getFirst().catalog(), "holds").uniqueConstraints())
+                .isEmpty();
         assertThat(steps.getLast().write().tableId()).isEqualTo(keyTableId);
-        assertThat(fixture.applyDdl("DROP INDEX holds_reason_idx").getCatalog().tables()).doesNotContainKey(keyTableId);
+        assertThat(fixture.applyDdl("DROP INDEX holds_reason_idx").getCatalog().tables())
+                .doesNotContainKey(keyTableId);
     }
 
     @Test
@@ -37,11 +44,15 @@ class DdlPlannerTest {
         Catalog original = fixture.getCatalog();
         for (String text : List.of("ALTER TABLE stops ADD UNIQUE (position)", "CREATE TABLE copied AS TABLE stops")) {
             Action.Ddl ddl = (Action.Ddl) fixture.planStatement(text).action();
-            Catalog pending = ddl.steps().getFirst().apply(original, StatementContext.EMPTY).catalog();
+            Catalog pending = ddl.steps()
+                    .getFirst()
+                    .apply(original, StatementContext.EMPTY)
+                    .catalog();
             assertThat(pending.tables()).hasSize(original.tables().size() + 1);
             Catalog undone = ddl.undo().apply(pending, StatementContext.EMPTY).catalog();
             assertThat(undone.tables()).isEqualTo(original.tables());
-            assertThatThrownBy(() -> ddl.steps().getLast().apply(undone, StatementContext.EMPTY)).hasMessageContaining("concurrent change");
+            assertThatThrownBy(() -> ddl.steps().getLast().apply(undone, StatementContext.EMPTY))
+                    .hasMessageContaining("concurrent change");
         }
     }
 
@@ -56,17 +67,32 @@ class DdlPlannerTest {
 
     @Test
     void toleratedConflictChangesNothingAndAddsANotice() {
-        DdlStep.Result result = fixture.applyDdl("CREATE TABLE IF NOT EXISTS holds (a int)").getResults().getFirst();
+        DdlStep.Result result = fixture.applyDdl("CREATE TABLE IF NOT EXISTS holds (a int)")
+                .getResults()
+                .getFirst();
         assertThat(result.catalog()).isNull();
-        assertThat(result.notices()).containsExactly(SqlError.of(SqlState.DUPLICATE_TABLE, "relation \"holds\" already exists, skipping"));
+        assertThat(result.notices())
+                .containsExactly(SqlError.of(SqlState.DUPLICATE_TABLE, "relation \"holds\" already exists, skipping"));
     }
 
     @Test
     void usersAreReadOnlyByDefaultAndTheLastAdministratorStays() {
-        fixture.applyDdl("CREATE USER analyst PASSWORD 'secret'; CREATE USER chief ADMINISTRATOR; ALTER USER analyst SET timezone = 'UTC'");
-        assertThat(fixture.getCatalog().users()).containsEntry("analyst", new UserDefinition("analyst", UserDefinition.Role.READ_ONLY, "verifier of 6 characters", Map.of("timezone", "UTC")));
-        assertThat(fixture.describeError("ALTER USER chief READ WRITE")).isEqualTo("55000 cannot remove the last administrator");
-        assertThat(((Action.Ddl) fixture.planStatement("ALTER SYSTEM SET timezone = 'UTC'").action()).administrative()).isTrue();
+        fixture.applyDdl(
+                "CREATE USER analyst PASSWORD 'secret'; CREATE USER chief ADMINISTRATOR; ALTER USER analyst SET timezone = 'UTC'");
+        assertThat(fixture.getCatalog().users())
+                .containsEntry(
+                        "analyst",
+                        new UserDefinition(
+                                "analyst",
+                                UserDefinition.Role.READ_ONLY,
+                                "verifier of 6 characters",
+                                Map.of("timezone", "UTC")));
+        assertThat(fixture.describeError("ALTER USER chief READ WRITE"))
+                .isEqualTo("55000 cannot remove the last administrator");
+        assertThat(((Action.Ddl) fixture.planStatement("ALTER SYSTEM SET timezone = 'UTC'")
+                                .action())
+                        .administrative())
+                .isTrue();
     }
 
     private static TableDefinition getTable(Catalog catalog, String name) {

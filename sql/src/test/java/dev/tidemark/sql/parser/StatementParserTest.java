@@ -2,6 +2,7 @@ package dev.tidemark.sql.parser;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -16,8 +17,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StatementParserTest {
     @Test
     void splitsAtSemicolonsOutsideStringsAndComments() {
-        List<ParsedStatement> statements = StatementParser.parse("; SELECT ';' /* ; /* ; */ */ , \"a;\" ;; -- ;\n SELECT $x$;$$;$x$, $3");
-        assertThat(statements).extracting(ParsedStatement::text).containsExactly("SELECT ';' /* ; /* ; */ */ , \"a;\"", "SELECT $x$;$$;$x$, $3");
+        List<ParsedStatement> statements =
+                StatementParser.parse("; SELECT ';' /* ; /* ; */ */ , \"a;\" ;; -- ;\n SELECT $x$;$$;$x$, $3");
+        assertThat(statements)
+                .extracting(ParsedStatement::text)
+                .containsExactly("SELECT ';' /* ; /* ; */ */ , \"a;\"", "SELECT $x$;$$;$x$, $3");
         assertThat(statements).extracting(ParsedStatement::parameterCount).containsExactly(0, 3);
     }
 
@@ -43,12 +47,16 @@ class StatementParserTest {
             end work                                                 | SESSION              | COMMIT
             """)
     void classifiesByTextAlone(String text, StatementKind kind, String commandTag) {
-        assertThat(StatementParser.parse(text).getFirst()).extracting(ParsedStatement::kind, ParsedStatement::commandTag).containsExactly(kind, commandTag);
+        assertThat(StatementParser.parse(text).getFirst())
+                .extracting(ParsedStatement::kind, ParsedStatement::commandTag)
+                .containsExactly(kind, commandTag);
     }
 
     @Test
     void parsesSessionCommands() {
-        assertThat(StatementParser.parse("SET LOCAL Tidemark.Request_Id TO 'It''s'; SET search_path = a, \"B\"; RESET TIME ZONE; BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; ROLLBACK TO s"))
+        assertThat(
+                        StatementParser.parse(
+                                "SET LOCAL Tidemark.Request_Id TO 'It''s'; SET search_path = a, \"B\"; RESET TIME ZONE; BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; ROLLBACK TO s"))
                 .extracting(ParsedStatement::node)
                 .containsExactly(
                         new SessionCommand.SetSetting("tidemark.request_id", "It's", true),
@@ -60,14 +68,24 @@ class StatementParserTest {
 
     @Test
     void decodesEscapeStrings() {
-        assertThat(StatementParser.parse("SET a = E'\\n\\'''\\303\\xa9\\u00e9\\ud83d\\ude00\\U0001F600\\q'").getFirst().node()).isEqualTo(new SessionCommand.SetSetting("a", "\n''éé😀😀q", false));
-        assertThatThrownBy(() -> StatementParser.parse("SELECT E'\\xff'")).hasMessageContaining("invalid byte sequence");
-        assertThatThrownBy(() -> StatementParser.parse("SELECT E'\\ud83d'")).hasMessageContaining("invalid Unicode escape");
+        assertThat(StatementParser.parse("SET a = E'\\n\\'''\\303\\xa9\\u00e9\\ud83d\\ude00\\U0001F600\\q'")
+                        .getFirst()
+                        .node())
+                .isEqualTo(new SessionCommand.SetSetting("a", "\n''éé😀😀q", false));
+        assertThatThrownBy(() -> StatementParser.parse("SELECT E'\\xff'"))
+                .hasMessageContaining("invalid byte sequence");
+        assertThatThrownBy(() -> StatementParser.parse("SELECT E'\\ud83d'"))
+                .hasMessageContaining("invalid Unicode escape");
     }
 
     @Test
     void reportsThePositionOfASyntaxErrorInCharacters() {
-        assertThatThrownBy(() -> StatementParser.parse("SELECT '😀'; SELECT 1 + FROM t")).isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.getError()).isEqualTo(SqlError.of(SqlState.SYNTAX_ERROR, "syntax error at or near \"FROM\"").withPosition(24)));
+        assertThatThrownBy(() -> StatementParser.parse("SELECT '😀'; SELECT 1 + FROM t"))
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        e -> assertThat(e.getError())
+                                .isEqualTo(SqlError.of(SqlState.SYNTAX_ERROR, "syntax error at or near \"FROM\"")
+                                        .withPosition(24)));
     }
 
     @ParameterizedTest
@@ -101,6 +119,9 @@ class StatementParserTest {
             COPY t FROM 'shipments.csv'                              | server-side file
             """)
     void namesUnsupportedFeatures(String text, String feature) {
-        assertThatThrownBy(() -> StatementParser.parse(text)).hasMessageContaining(feature).extracting(e -> ((SqlException) e).getState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+        assertThatThrownBy(() -> StatementParser.parse(text))
+                .hasMessageContaining(feature)
+                .extracting(e -> ((SqlException) e).getState())
+                .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
     }
 }

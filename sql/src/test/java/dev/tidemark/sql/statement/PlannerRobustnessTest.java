@@ -1,7 +1,8 @@
 package dev.tidemark.sql.statement;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.parser.LiteralNormalizer;
@@ -17,8 +18,8 @@ import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -45,27 +46,37 @@ class PlannerRobustnessTest {
     @Test
     void mutatedStatementsArePlannedOrRefused() {
         SplittableRandom random = new SplittableRandom(Long.getLong("sql.firstSeed", 1));
-        List<String> vocabulary = SEED_STATEMENTS.stream().flatMap(text -> Stream.of(text.split(" "))).toList();
+        List<String> vocabulary = SEED_STATEMENTS.stream()
+                .flatMap(text -> Stream.of(text.split(" ")))
+                .toList();
         Map<String, Integer> countsByOutcome = new TreeMap<>();
         for (int iteration = 0; iteration < Integer.getInteger("sql.mutationCount", 20_000); iteration++) {
-            List<String> words = new ArrayList<>(List.of(SEED_STATEMENTS.get(random.nextInt(SEED_STATEMENTS.size())).split(" ")));
+            List<String> words = new ArrayList<>(List.of(
+                    SEED_STATEMENTS.get(random.nextInt(SEED_STATEMENTS.size())).split(" ")));
             for (int count = 1 + random.nextInt(2); count > 0; count--) {
                 int index = random.nextInt(words.size());
                 switch (random.nextInt(6)) {
                     case 0 -> words.remove(index);
                     case 1 -> words.add(index, vocabulary.get(random.nextInt(vocabulary.size())));
-                    case 2 -> words.set(index, words.get(index) + (char) (1 + random.nextInt(random.nextBoolean() ? 127 : 0xD000)));
+                    case 2 ->
+                        words.set(
+                                index,
+                                words.get(index) + (char) (1 + random.nextInt(random.nextBoolean() ? 127 : 0xD000)));
                     case 3 -> words.set(index, words.get(random.nextInt(words.size())));
                     default -> words.set(index, vocabulary.get(random.nextInt(vocabulary.size())));
                 }
             }
             String text = String.join(" ", words);
             assertThatCode(() -> {
-                LiteralNormalizer.normalize(text);
-                countsByOutcome.merge(fixture.copy().describeError(text).substring(0, 5), 1, Integer::sum);
-            }).as(text).doesNotThrowAnyException();
+                        LiteralNormalizer.normalize(text);
+                        countsByOutcome.merge(fixture.copy().describeError(text).substring(0, 5), 1, Integer::sum);
+                    })
+                    .as(text)
+                    .doesNotThrowAnyException();
         }
-        assertThat(countsByOutcome).containsKeys("no er", "42601", "42703", "42803", "0A000").doesNotContainKey("XX000");
+        assertThat(countsByOutcome)
+                .containsKeys("no er", "42601", "42703", "42803", "0A000")
+                .doesNotContainKey("XX000");
     }
 
     static Stream<Named<String>> listOversizedStatements() {
@@ -77,16 +88,33 @@ class PlannerRobustnessTest {
                 Named.of("casts", "SELECT 1" + "::int".repeat(100_000)),
                 Named.of("CASE", nest("CASE WHEN true THEN ", "1", " END", 50_000)),
                 Named.of("arrays", nest("ARRAY[", "1", "]", 50_000)),
-                Named.of("repeated operands", nest("(", "id > 0", " BETWEEN false AND true)", 60) + " FROM holds"),
-                Named.of("row width", "SELECT (" + "id, ".repeat(20_000) + "id) < (" + "1, ".repeat(20_000) + "1) FROM holds"),
+                Named.of("repeated operands", nest("(", "true", " BETWEEN false AND true)", 60) + " FROM holds"),
+                Named.of(
+                        "row width",
+                        "SELECT (" + "id, ".repeat(20_000) + "id) < (" + "1, ".repeat(20_000) + "1) FROM holds"),
                 Named.of("join chain", "SELECT 1 FROM holds" + repeatNumbered(" JOIN holds h%d ON true", 10_000)),
-                Named.of("nested joins", "SELECT 1 FROM holds" + repeatNumbered(" JOIN holds h%d", 10_000) + " ON true".repeat(10_000)),
+                Named.of(
+                        "nested joins",
+                        "SELECT 1 FROM holds" + repeatNumbered(" JOIN holds h%d", 10_000) + " ON true".repeat(10_000)),
                 Named.of("FROM list", "SELECT 1 FROM holds" + repeatNumbered(", holds h%d", 10_000)),
                 Named.of("set operations", "SELECT 1" + " EXCEPT SELECT 1".repeat(10_000)),
                 Named.of("union", "SELECT 1 FROM holds" + " UNION ALL SELECT 1 FROM holds".repeat(100_000)),
-                Named.of("subquery count", "SELECT 1 FROM holds WHERE true" + repeatNumbered(" AND EXISTS (SELECT FROM stops WHERE position = id + %d)", 10_000)),
-                Named.of("doubling WITH", "WITH w0 AS (SELECT id FROM holds)" + IntStream.range(0, 100).mapToObj(index -> ", w%d AS (TABLE w%d UNION ALL TABLE w%2$d)".formatted(index + 1, index)).collect(Collectors.joining()) + " TABLE w100"),
-                Named.of("doubling columns", "SELECT * FROM " + "(SELECT id + id AS id FROM ".repeat(60) + "holds" + ") t".repeat(60) + " WHERE id = 1"),
+                Named.of(
+                        "subquery count",
+                        "SELECT 1 FROM holds WHERE true"
+                                + repeatNumbered(" AND EXISTS (SELECT FROM stops WHERE position = id + %d)", 10_000)),
+                Named.of(
+                        "doubling WITH",
+                        "WITH w0 AS (SELECT id FROM holds)"
+                                + IntStream.range(0, 100)
+                                        .mapToObj(index -> ", w%d AS (TABLE w%d UNION ALL TABLE w%2$d)"
+                                                .formatted(index + 1, index))
+                                        .collect(Collectors.joining())
+                                + " TABLE w100"),
+                Named.of(
+                        "doubling columns",
+                        "SELECT * FROM " + "(SELECT id + id AS id FROM ".repeat(60) + "holds" + ") t".repeat(60)
+                                + " WHERE id = 1"),
                 Named.of("tokens", "SELECT 1 IN (" + "1,".repeat(Limits.MAX_STATEMENT_TOKENS) + "1)"));
     }
 
@@ -101,12 +129,24 @@ class PlannerRobustnessTest {
                 Named.of("parentheses", nest("(", "1", ")", 190)),
                 Named.of("calls", nest("abs(", "id", ")", 190) + " FROM holds"),
                 Named.of("subqueries", nest("(SELECT ", "id", " FROM stops)", 40) + " FROM holds"),
-                Named.of("derived tables", "SELECT * FROM " + "(SELECT DISTINCT id + 1 AS id FROM ".repeat(100) + "holds" + ") t".repeat(100)),
+                Named.of(
+                        "derived tables",
+                        "SELECT * FROM " + "(SELECT DISTINCT id + 1 AS id FROM ".repeat(100) + "holds"
+                                + ") t".repeat(100)),
                 Named.of("disjuncts", "SELECT * FROM holds WHERE id = 0" + repeatNumbered(" OR id = %d", 20_000)),
                 Named.of("conjuncts", "SELECT * FROM holds WHERE id > 0" + repeatNumbered(" AND id <> %d", 20_000)),
                 Named.of("IN list", "SELECT * FROM holds WHERE id IN (0" + repeatNumbered(", %d", 100_000) + ")"),
-                Named.of("rows", "INSERT INTO holds VALUES (0, 0, '', now())" + repeatNumbered(", (%d, 1, 'reason', now())", 50_000)),
-                Named.of("joins", "SELECT 1 FROM holds h0" + IntStream.range(0, 64).mapToObj(index -> " JOIN holds h%d ON h%1$d.id = h%d.shipment_id".formatted(index + 1, index)).collect(Collectors.joining())),
+                Named.of(
+                        "rows",
+                        "INSERT INTO holds VALUES (0, 0, '', now())"
+                                + repeatNumbered(", (%d, 1, 'reason', now())", 50_000)),
+                Named.of(
+                        "joins",
+                        "SELECT 1 FROM holds h0"
+                                + IntStream.range(0, 64)
+                                        .mapToObj(index -> " JOIN holds h%d ON h%1$d.id = h%d.shipment_id"
+                                                .formatted(index + 1, index))
+                                        .collect(Collectors.joining())),
                 Named.of("union", "SELECT 1" + repeatNumbered(" UNION ALL SELECT %d", 2_000)),
                 Named.of("comments", "SELECT " + "/*".repeat(100_000) + "*/".repeat(100_000) + " 1"));
     }
