@@ -8,6 +8,7 @@ import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.RowSelector;
@@ -162,10 +163,16 @@ class ReplicaModelTest {
     /** Compares the answer to {@code spec} with updates that have been selected but not reduced. */
     private static void assertSameSum(ReadSpec spec, List<Update> actual, List<Update> selected) {
         if (spec.reduction() instanceof ReadSpec.Accumulate accumulate) {
-            Accumulator difference = new Accumulator(accumulate.accumulation());
-            actual.forEach(update -> difference.merge(update.row(), update.diff()));
-            selected.forEach(update -> difference.add(update.row(), -update.diff()));
-            assertThat(difference.drain()).as("%s", spec).isEmpty();
+            Accumulator negated = new Accumulator(accumulate.accumulation());
+            selected.forEach(update -> negated.add(update.row(), -update.diff()));
+            int keyWidth = accumulate.accumulation().keys().size();
+            Map<Row, Row> difference = new HashMap<>();
+            Stream.concat(actual.stream(), negated.drain().stream())
+                    .forEach(update -> difference.merge(
+                            update.row().slice(0, keyWidth),
+                            AdditiveRows.multiply(update.row(), update.diff(), keyWidth),
+                            (left, right) -> AdditiveRows.add(left, right, keyWidth)));
+            assertThat(difference).as("%s", spec).isEmpty();
         } else {
             Multiset<Row> difference = new Multiset<>();
             actual.forEach(update -> difference.add(update.row(), update.diff()));
