@@ -35,3 +35,9 @@ The server has no fault switches.
 | Partitions | Packet filters need root and affect the whole machine | A TCP proxy per ordered pair of nodes, which holds bytes until the repair |
 | Slow or failed fsync, clock jumps | cgroups need root; a Java agent misses the syncs in RocksDB's native code | A preloaded C library, controlled through a mapped file |
 | Empty, old and corrupt disks | Acting on an existing cluster could destroy a user's data | The runner creates its own cluster in an empty directory |
+
+## A false alarm
+
+`AS OF` timestamps were first drawn up to 2,000,000 below the highest one received. Exactly 60 s after the leader's clock
+had jumped forward and back, such reads failed as too old: timestamps had nearly stopped, so that difference spanned more
+than a minute. The draw is now bounded by elapsed time as well.

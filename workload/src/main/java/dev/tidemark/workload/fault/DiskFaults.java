@@ -1,6 +1,5 @@
 package dev.tidemark.workload.fault;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tidemark.workload.cluster.Subprocess;
@@ -10,15 +9,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Changes the data directory of a stopped node. */
 final class DiskFaults {
-    private static final int CORRUPTED_FILE_COUNT = 3;
+    private static final int CORRUPTED_FILE_COUNT = 4;
 
     private DiskFaults() {}
 
@@ -43,11 +44,20 @@ final class DiskFaults {
             files = paths.filter(
                             path -> Files.isRegularFile(path) && path.toFile().length() > 0)
                     .sorted()
-                    .collect(Collectors.toCollection(ArrayList::new));
+                    .toList();
         }
-        Collections.shuffle(files, random);
+        // One top-level entry is drawn first, so that a store with few files is hit as often as one with many.
+        List<List<Path>> stores = List.copyOf(files.stream()
+                .collect(Collectors.groupingBy(
+                        path -> directory.relativize(path).getName(0), TreeMap::new, Collectors.toList()))
+                .values());
         List<String> changes = new ArrayList<>();
-        for (Path path : Iterables.limit(files, CORRUPTED_FILE_COUNT)) {
+        Set<Path> selectedFiles = new TreeSet<>();
+        for (int count = 0; count < CORRUPTED_FILE_COUNT; count++) {
+            List<Path> store = stores.get(random.nextInt(stores.size()));
+            selectedFiles.add(store.get(random.nextInt(store.size())));
+        }
+        for (Path path : selectedFiles) {
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
                 // Low offsets are more likely, because the end of a preallocated file holds no data.
                 long offset = (long) (Math.pow(random.nextDouble(), 3) * file.length());

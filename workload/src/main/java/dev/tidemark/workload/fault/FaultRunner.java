@@ -27,7 +27,6 @@ public final class FaultRunner {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
     private static final int MIN_FAULT_MILLIS = 2000;
     private static final int MAX_FAULT_MILLIS = 5000;
-    private static final int MAX_INTERVAL_MILLIS = 2000;
 
     private final FaultyCluster cluster;
     private final RandomGenerator random;
@@ -37,6 +36,9 @@ public final class FaultRunner {
     /** Corruption can stay undetected, so one node gets all of it; otherwise it could reach every replica. */
     private @Nullable String corruptedNodeId;
 
+    /** The latest status of the cluster. */
+    private List<NodeStatus> nodes = List.of();
+
     public FaultRunner(FaultyCluster cluster, long seed, StallMonitor stalls, Violations violations) {
         this.cluster = cluster;
         this.random = new SplittableRandom(~seed);
@@ -44,28 +46,24 @@ public final class FaultRunner {
         this.violations = violations;
     }
 
-    /** Injects faults until {@code running} returns false; returns at once if no kind is enabled. */
+    /** Injects faults until {@code running} returns false, which it must do after a violation. */
     public List<FaultResult> injectFaultsWhile(BooleanSupplier running) throws IOException {
         List<FaultResult> results = new ArrayList<>();
         List<FaultKind> remainingKinds = new ArrayList<>();
+        awaitRecovery(List.of());
         while (!cluster.getKinds().isEmpty() && running.getAsBoolean()) {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(MAX_INTERVAL_MILLIS)));
-            List<NodeStatus> nodes = awaitRecovery();
-            if (nodes.isEmpty()) {
-                break;
-            }
             if (remainingKinds.isEmpty()) {
                 remainingKinds.addAll(cluster.getKinds());
                 Collections.shuffle(remainingKinds, random);
             }
-            results.add(runFault(remainingKinds.removeLast(), nodes));
+            results.add(runFault(remainingKinds.removeLast()));
             System.err.println(results.getLast());
         }
         return results;
     }
 
-    private FaultResult runFault(FaultKind kind, List<NodeStatus> nodes) throws IOException {
-        List<NodeStatus> targets = selectTargets(kind, nodes);
+    private FaultResult runFault(FaultKind kind) throws IOException {
+        List<NodeStatus> targets = selectTargets(kind);
         List<String> targetIds = targets.stream().map(NodeStatus::id).toList();
         boolean hitsLeader = kind != FaultKind.KILL_ALL
                 && kind != FaultKind.MEMBERSHIP
@@ -78,8 +76,7 @@ public final class FaultRunner {
         long stallMillis = stalls.takeWindowStallMillis();
         Stopwatch recovery = Stopwatch.createStarted();
         repair.repairFault();
-        restartNodes(cluster.readNodes(), targetIds);
-        awaitRecovery();
+        awaitRecovery(targetIds);
         return new FaultResult(
                 label,
                 targetIds,
@@ -89,7 +86,7 @@ public final class FaultRunner {
     }
 
     /** Half of the faults start with the log leader. */
-    private List<NodeStatus> selectTargets(FaultKind kind, List<NodeStatus> nodes) {
+    private List<NodeStatus> selectTargets(FaultKind kind) {
         List<NodeStatus> candidates = new ArrayList<>(nodes);
         Collections.shuffle(candidates, random);
         if (random.nextBoolean()) {
@@ -113,28 +110,31 @@ public final class FaultRunner {
         };
     }
 
-    /** Waits until every node serves and a write has committed, and returns the nodes; none on a timeout. */
-    private List<NodeStatus> awaitRecovery() throws IOException {
+    /** Waits until every node serves and a write has committed. The {@code faultedIds} are restarted once. */
+    private void awaitRecovery(List<String> faultedIds) throws IOException {
         Backoff backoff = new Backoff(RECOVERY_TIMEOUT);
-        while (true) {
+        for (List<String> restartableIds = faultedIds; ; restartableIds = List.of()) {
             long commitCount = stalls.getCommitCount();
-            List<NodeStatus> nodes = cluster.readNodes();
+            nodes = cluster.readNodes();
             if (nodes.stream().allMatch(node -> node.hasState("serving")) && stalls.getCommitCount() > commitCount) {
-                return nodes;
+                return;
             }
-            if (!restartNodes(nodes, List.of()) || !backoff.awaitNextAttempt()) {
+            if (!restartNodes(restartableIds)) {
+                return;
+            }
+            if (!backoff.awaitNextAttempt()) {
                 violations.report(
                         "no_recovery",
                         "expected every node to serve and writes to commit within %s, but the nodes are %s",
                         RECOVERY_TIMEOUT,
                         nodes);
-                return List.of();
+                return;
             }
         }
     }
 
     /** Restarts the stopped nodes. Returns false if no fault explains why one of them stopped. */
-    private boolean restartNodes(List<NodeStatus> nodes, List<String> faultedIds) throws IOException {
+    private boolean restartNodes(List<String> faultedIds) throws IOException {
         List<String> stoppedIds = nodes.stream()
                 .filter(node -> node.hasState("stopped"))
                 .map(NodeStatus::id)

@@ -2,6 +2,7 @@ package dev.tidemark.workload.history;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.load.Json;
 import java.io.IOException;
@@ -16,12 +17,13 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Passes events from the sessions to the checker, and tracks the timestamp below which no more can arrive. */
 final class HistoryRecorder {
     /** How far below the highest received timestamp an AS OF query may read. Replay stays this far behind. */
-    static final long MAX_AS_OF_AGE_MICROS = 2_000_000;
+    private static final long MAX_AS_OF_AGE_MICROS = 2_000_000;
 
     /** Sessions block when replay is this far behind. */
     private static final int MAX_QUEUED_EVENTS = 100_000;
@@ -30,8 +32,10 @@ final class HistoryRecorder {
 
     private final BlockingQueue<HistoryEvent> queue = new ArrayBlockingQueue<>(MAX_QUEUED_EVENTS);
     private final AtomicLong highestTimestamp = new AtomicLong();
-    private final AtomicLong firstTimestamp = new AtomicLong();
+
     private final Map<Object, Long> lowerBounds = new ConcurrentHashMap<>();
+    private final Stopwatch anchorAge = Stopwatch.createUnstarted();
+    private long anchorTimestamp;
     private volatile boolean closed;
     private volatile boolean replayEnded;
 
@@ -48,13 +52,21 @@ final class HistoryRecorder {
         lowerBounds.remove(session);
     }
 
-    /** Returns the timestamp of the first event, at which the schema is known to exist. */
-    long getFirstTimestamp() {
-        return firstTimestamp.get();
+    /**
+     * Draws an AS OF timestamp at or below a request's {@code lowerBound}. It is recent in elapsed time too, because
+     * timestamps barely advance after the leader's clock has jumped backward, while old versions still expire.
+     */
+    synchronized long drawRecentTimestamp(long lowerBound, RandomGenerator random) {
+        if (!anchorAge.isRunning() || anchorAge.elapsed(TimeUnit.MICROSECONDS) > MAX_AS_OF_AGE_MICROS) {
+            anchorTimestamp = lowerBound;
+            anchorAge.reset().start();
+        }
+        long maxAge = Math.clamp(lowerBound - anchorTimestamp, 0, random.nextBoolean() ? 1 : MAX_AS_OF_AGE_MICROS);
+        return lowerBound - random.nextLong(maxAge + 1);
     }
 
     void recordEvent(HistoryEvent event) {
-        firstTimestamp.compareAndSet(0, event.timestamp());
+
         highestTimestamp.accumulateAndGet(event.timestamp(), Math::max);
         try {
             while (!queue.offer(event, 1, TimeUnit.SECONDS)) {

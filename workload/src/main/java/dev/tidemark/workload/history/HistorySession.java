@@ -119,8 +119,7 @@ final class HistorySession implements AutoCloseable {
     private List<StatementResult> sendPipeline(Request request) throws SQLException {
         Sql pipeline = Sql.joinStatements(request.operation.getStatements());
         if (request.operation.kind() == Kind.READ_AS_OF) {
-            long age = random.nextLong(random.nextBoolean() ? 2 : HistoryRecorder.MAX_AS_OF_AGE_MICROS);
-            request.lowerBound = Math.max(run.recorder().getFirstTimestamp(), request.lowerBound - age);
+            request.lowerBound = run.recorder().drawRecentTimestamp(request.lowerBound, random);
             pipeline = new Sql(pipeline.text() + " AS OF " + request.lowerBound, pipeline.parameters());
         }
         if (random.nextInt(4) == 0) {
@@ -205,7 +204,8 @@ final class HistorySession implements AutoCloseable {
         }
         int writeCount = operation.getWriteCount();
         // A look-up also fences the id, which would hide a late commit, so most definite errors get none.
-        boolean lookUp = unknown || operation.transactions().size() > 1 || random.nextInt(10) == 0;
+        boolean lookUp =
+                unknown || sqlState.startsWith("XX") || operation.transactions().size() > 1 || random.nextInt(10) == 0;
         int committedCount = lookUp ? recordCommittedPrefix(request) : 0;
         if (!unknown && committedCount == operation.transactions().size()) {
             violations.report("outcome", "committed despite %s: %s", ErrorClass.describeError(error), request);
