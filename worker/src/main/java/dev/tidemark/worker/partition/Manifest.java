@@ -1,5 +1,7 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.worker.store.KeyspaceOptions;
+
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.worker.store.DeltaLayer;
@@ -43,10 +45,10 @@ public record Manifest(
                     layer instanceof DeltaLayer, layer.getMinTimestamp(), layer.getMaxTimestamp(), runIds);
         }
 
-        Layer openLayer(RunDirectory directory, ValueKind kind) {
+        Layer openLayer(RunDirectory directory, KeyspaceOptions options) {
             List<Run> runs = runIds.stream().map(directory::openRun).toList();
             return isDelta
-                    ? new DeltaLayer(runs, kind, maxTimestamp)
+                    ? new DeltaLayer(runs, options, maxTimestamp)
                     : new RunLayer(
                             runs.getFirst(), runs.size() > 1 ? runs.getLast() : null, minTimestamp, maxTimestamp);
         }

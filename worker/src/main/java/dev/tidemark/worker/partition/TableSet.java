@@ -116,7 +116,7 @@ final class TableSet {
             return new Keyspace(tasks.directory(), options, List.of(), needsBuild ? Long.MAX_VALUE : 0);
         }
         List<Layer> layers = entry.layers().stream()
-                .map(layer -> layer.openLayer(tasks.directory(), options.kind()))
+                .map(layer -> layer.openLayer(tasks.directory(), options))
                 .toList();
         return new Keyspace(tasks.directory(), options, layers, entry.completeSince());
     }

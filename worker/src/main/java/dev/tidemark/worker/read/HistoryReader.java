@@ -19,13 +19,11 @@ record HistoryReader(StoredTable table, Page page, long afterTimestamp) {
         return position == null ? null : PageToken.of(table.getHistoryId(), position);
     }
 
-    private boolean visitChange(long timestamp, Cursor change, int primaryKeyLength) {
-        if (!page.tryVisit()) {
-            return false;
-        }
+    private boolean visitChange(Cursor change) { if (!page.tryVisit()) { return false; }
+long timestamp = change.getTimestamp();
         if (table.isAdditive()) {
             // The log has only the difference, but a reader expects the old sum retracted and the new sum inserted.
-            byte[] primaryKey = change.copyKeySuffix(primaryKeyLength);
+            byte[] primaryKey = ChangeHistory.getPrimaryKey(change);
             addRow(table.getKeyspace().openSnapshot(timestamp - 1).get(primaryKey), -1, timestamp);
             addRow(table.getKeyspace().openSnapshot(timestamp).get(primaryKey), 1, timestamp);
         } else {

@@ -72,8 +72,8 @@ final class StageValidator {
             checkKey(newKeys.copyKey());
         }
         byte[] start = ChangeHistory.encodePosition(afterTimestamp + 1, new byte[0]);
-        table.getHistory().scan(start, storedRows.getTimestamp(), (_, change, primaryKeyLength) -> {
-            checkKey(change.copyKeySuffix(primaryKeyLength));
+        table.getHistory().scan(start, storedRows.getTimestamp(), change -> {
+            checkKey(ChangeHistory.getPrimaryKey(change));
             return duplicate == null;
         });
     }
@@ -98,6 +98,6 @@ final class StageValidator {
 
     private DeltaLayer sumBatches(List<DeltaBatch> inputs) {
         return new DeltaLayer(
-                Objects.requireNonNull(DeltaBatch.collectRuns(inputs, table.getId())), ValueKind.REPLACING, 0);
+                Objects.requireNonNull(DeltaBatch.collectRuns(inputs, table.getId())), table.getKeyspace().getOptions(), 0);
     }
 }

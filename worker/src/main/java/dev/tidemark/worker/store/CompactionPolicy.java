@@ -12,14 +12,17 @@ final class CompactionPolicy {
     /** All layers are merged when at least one entry in this many can be discarded. */
     private static final int GARBAGE_RATIO = 4;
 
-    private CompactionPolicy() {}
+    private static final long MAX_SMALL_LAYER_BYTES = 1 << 20;
+private static final int MIN_SMALL_LAYER_COUNT = 16;
+
+private CompactionPolicy() {}
 
     /** Returns the oldest layers that can be removed without being read. */
     static List<Layer> selectExpiredLayers(List<Layer> layers, KeyspaceOptions options, Horizon horizon) {
         long oldestNeededTimestamp = switch (options.retention()) {
             case VISIBLE_VERSIONS -> 0;
             case UNTIL_EXPIRY -> horizon.expiryTimestamp();
-            case RECENT_LAYERS -> horizon.since() + 1;
+            case TIME_ORDERED -> horizon.since() + 1;
         };
         List<Layer> stored = getStoredLayers(layers);
         int start = stored.size();
@@ -32,9 +35,7 @@ final class CompactionPolicy {
     /** Returns the inputs of the most useful merge, newest first, or an empty list. */
     static List<Layer> selectInputs(List<Layer> layers, KeyspaceOptions options, Horizon horizon) {
         List<Layer> stored = getStoredLayers(layers);
-        if (stored.isEmpty() || options.retention() == KeyspaceOptions.Retention.RECENT_LAYERS) {
-            return List.of();
-        }
+        if (stored.isEmpty() || options.isTimeOrdered()) { return selectSmallLayers(stored); }
         boolean expires = options.retention() == KeyspaceOptions.Retention.UNTIL_EXPIRY;
         if (expires && isMostlyExpired(stored.getLast(), horizon)) {
             return List.of(stored.getLast());
@@ -61,6 +62,20 @@ final class CompactionPolicy {
             start--;
         }
         return layers.subList(start, layers.size());
+    }
+
+    /** A time-ordered keyspace is merged only so that frequent staged commits do not keep thousands of files mapped. */
+    private static List<Layer> selectSmallLayers(List<Layer> stored) {
+        int start = 0;
+        for (int end = 0; end <= stored.size(); end++) {
+            if (end == stored.size() || stored.get(end).getByteCount() > MAX_SMALL_LAYER_BYTES) {
+                if (end - start >= MIN_SMALL_LAYER_COUNT) {
+                    return stored.subList(start, end);
+                }
+                start = end + 1;
+            }
+        }
+        return List.of();
     }
 
     private static List<Layer> selectTier(List<Layer> candidates) {

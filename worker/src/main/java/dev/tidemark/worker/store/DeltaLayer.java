@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sum of delta runs, made visible at one timestamp. Creating it costs nothing; compaction later rewrites it. */
-public record DeltaLayer(List<Run> runs, ValueKind kind, long timestamp) implements Layer {
+public record DeltaLayer(List<Run> runs, KeyspaceOptions options, long timestamp) implements Layer {
     @Override
     public long getMinTimestamp() {
         return timestamp;
@@ -33,12 +33,15 @@ public record DeltaLayer(List<Run> runs, ValueKind kind, long timestamp) impleme
 
     @Override
     public Cursor openCursor(long oldestTimestamp) {
-        return new DeltaCursor(mergeRuns(runs), kind, timestamp, kind instanceof ValueKind.Replacing);
+        if (options.isTimeOrdered()) {
+return new TimeOrderedCursor(openDeltaCursor(), timestamp);
+}
+return new DeltaCursor(mergeRuns(runs), options.kind(), timestamp, options.kind() instanceof ValueKind.Replacing);
     }
 
     /** Returns a cursor whose values are the summed deltas themselves. */
     public Cursor openDeltaCursor() {
-        return new DeltaCursor(mergeRuns(runs), kind, timestamp, false);
+        return new DeltaCursor(mergeRuns(runs), options.kind(), timestamp, false);
     }
 
     /** Returns a cursor at the summed delta of {@code key}, or null if there is none. */
@@ -48,7 +51,7 @@ public record DeltaLayer(List<Run> runs, ValueKind kind, long timestamp) impleme
 
     @Override
     public @Nullable Cursor findVersion(byte[] key, long keyHash, long readTimestamp, @Nullable Cursor previousCursor) {
-        return readTimestamp < timestamp ? null : findSum(key, keyHash, kind instanceof ValueKind.Replacing);
+        return readTimestamp < timestamp ? null : findSum(key, keyHash, options.kind() instanceof ValueKind.Replacing);
     }
 
     private @Nullable Cursor findSum(byte[] key, long keyHash, boolean resolvesDiffLists) {
@@ -63,7 +66,7 @@ public record DeltaLayer(List<Run> runs, ValueKind kind, long timestamp) impleme
         }
         // Other keys may have deltas in the omitted runs, so their partial sums must not be resolved.
         Cursor deltas = new SingleKeyCursor(mergeRuns(candidates), key);
-        Cursor sum = new DeltaCursor(deltas, kind, timestamp, resolvesDiffLists);
+        Cursor sum = new DeltaCursor(deltas, options.kind(), timestamp, resolvesDiffLists);
         return sum.seek(key) ? sum : null;
     }
 

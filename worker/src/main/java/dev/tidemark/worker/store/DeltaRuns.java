@@ -7,14 +7,14 @@ public final class DeltaRuns {
     private DeltaRuns() {}
 
     /** Writes the sum, per key, of the deltas in {@code unconsolidated}. The caller owns the result. */
-    public static Run writeMemtable(RunDirectory directory, KeyspaceOptions options, Memtable unconsolidated) {
-        Cursor sums = new DeltaCursor(unconsolidated.openCursor(0), options.kind(), 0, false);
+    public static Run writeBuffer(RunDirectory directory, KeyspaceOptions options, DeltaBuffer unconsolidated) {
+        Cursor sums = new DeltaCursor(unconsolidated.sortEntries(), options.kind(), 0, false);
         return write(directory, sums, options.getBloomKeyCount(unconsolidated.getEntryCount()));
     }
 
     /** Writes the sum of {@code inputs}, which remain owned by their owners. The caller owns the result. */
     public static Run merge(RunDirectory directory, KeyspaceOptions options, List<Run> inputs) {
-        DeltaLayer sum = new DeltaLayer(inputs, options.kind(), 0);
+        DeltaLayer sum = new DeltaLayer(inputs, options, 0);
         return write(directory, sum.openDeltaCursor(), options.getBloomKeyCount(sum.getEntryCount()));
     }
 

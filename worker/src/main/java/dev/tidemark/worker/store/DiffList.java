@@ -13,11 +13,7 @@ public final class DiffList {
 
     private DiffList() {}
 
-    public static byte[] encode(byte[] value, long diff) {
-        ByteWriter writer = new ByteWriter(value.length + 2 * MAX_HEADER_BYTES);
-        write(writer, value, diff);
-        return writer.toByteArray();
-    }
+    
 
     public static void write(ByteWriter writer, byte[] value, long diff) {
         writer.writeSigned(diff);

@@ -15,13 +15,13 @@ final class Keys {
     private Keys() {}
 
     /** Returns the first 8 bytes, padded with zeros. Keys with different prefixes have the unsigned order of these. */
-    static long getPrefix(byte[] key, int length) {
+    static long getPrefix(byte[] array, int offset, int length) {
         if (length >= Long.BYTES) {
-            return (long) LONGS.get(key, 0);
+            return (long) LONGS.get(array, offset);
         }
         long prefix = 0;
         for (int index = 0; index < length; index++) {
-            prefix |= (key[index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index + 1));
+            prefix |= (array[offset + index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index + 1));
         }
         return prefix;
     }

@@ -118,7 +118,7 @@ public final class Keyspace {
                 .toList();
         if (!runs.isEmpty()) {
             sealMemtable();
-            spliceLayers(1, 1, List.of(new DeltaLayer(runs, options.kind(), timestamp)));
+            spliceLayers(1, 1, List.of(new DeltaLayer(runs, options, timestamp)));
         }
     }
 
@@ -129,7 +129,7 @@ public final class Keyspace {
             return;
         }
         if (!deltaRuns.isEmpty()) {
-            spliceLayers(layers.size(), layers.size(), List.of(new DeltaLayer(deltaRuns, options.kind(), timestamp)));
+            spliceLayers(layers.size(), layers.size(), List.of(new DeltaLayer(deltaRuns, options, timestamp)));
         }
         completeSince = timestamp;
     }

@@ -12,11 +12,15 @@ public record KeyspaceOptions(ValueKind kind, boolean servesLookUps, Retention r
         VISIBLE_VERSIONS,
         /** Those, and all that were written before the expiry timestamp. */
         UNTIL_EXPIRY,
-        /** Whole layers that end at or before {@code since}. Layers are never merged. */
-        RECENT_LAYERS
+        /** Whole layers that end at or before {@code since}. Each key starts with its timestamp, and has one version. */
+        TIME_ORDERED
     }
 
-    long getBloomKeyCount(long entryCount) {
+    boolean isTimeOrdered() {
+return retention == Retention.TIME_ORDERED;
+}
+
+long getBloomKeyCount(long entryCount) {
         return servesLookUps ? entryCount : 0;
     }
 }

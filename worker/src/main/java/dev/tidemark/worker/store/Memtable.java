@@ -53,19 +53,16 @@ public final class Memtable implements Layer {
     private volatile long minTimestamp = Long.MAX_VALUE;
     private volatile long maxTimestamp;
 
-    /** Creates a memtable that is only written and scanned. */
-    public Memtable() {
-        this(false);
-    }
+    
 
     Memtable(boolean hasHashTable) {
         hashTable = hasHashTable ? new NodeHashTable() : null;
     }
 
     /** Adds the newest version of {@code key}; a null {@code value} is a tombstone. */
-    public void put(byte[] key, long timestamp, byte @Nullable [] value) {
+    void put(byte[] key, long timestamp, byte @Nullable [] value) {
         long keyHash = hashTable == null ? 0 : Keys.getHash(key, key.length);
-        long prefix = Keys.getPrefix(key, key.length);
+        long prefix = Keys.getPrefix(key, 0, key.length);
         int node = NONE;
         if (entryCount == 0 || compareNode(words, lastNodes[0], prefix, key, key.length) < 0) {
             System.arraycopy(lastNodes, 0, predecessors, 0, MAX_HEIGHT);
@@ -144,7 +141,7 @@ public final class Memtable implements Layer {
         int node = allocateWords(LINKS + nodeHeight);
         int version = addVersion(NONE, timestamp, value);
         long[] array = words;
-        array[node + KEY_PREFIX] = Keys.getPrefix(key, key.length);
+        array[node + KEY_PREFIX] = Keys.getPrefix(key, 0, key.length);
         array[node + KEY_LOCATION] = keyLocation;
         array[node + NEWEST_VERSION] = version;
         for (int level = 0; level < nodeHeight; level++) {
@@ -205,7 +202,7 @@ public final class Memtable implements Layer {
 
     /** Returns the first node at or after {@code key}, and stores its predecessor at each level in {@code path}. */
     private int findNode(long[] array, byte[] key, int keyLength, int @Nullable [] path) {
-        long prefix = Keys.getPrefix(key, keyLength);
+        long prefix = Keys.getPrefix(key, 0, keyLength);
         int node = NONE;
         int successor = NONE;
         for (int level = height - 1; level >= 0; level--) {
@@ -222,7 +219,7 @@ public final class Memtable implements Layer {
     }
 
     private boolean holdsKey(long[] array, int node, byte[] key, int keyLength) {
-        return compareNode(array, node, Keys.getPrefix(key, keyLength), key, keyLength) == 0;
+        return compareNode(array, node, Keys.getPrefix(key, 0, keyLength), key, keyLength) == 0;
     }
 
     private int compareNode(long[] array, int node, long prefix, byte[] key, int keyLength) {

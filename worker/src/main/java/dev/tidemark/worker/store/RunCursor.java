@@ -69,17 +69,17 @@ final class RunCursor extends Cursor {
     }
 
     /** Detects ascending look-ups of nearby keys, which need no search of the block index. */
-    private boolean isAheadInCurrentBlock(byte[] targetKey, int targetLength, long targetTimestamp) {
+    boolean isAheadInCurrentBlock(byte[] targetKey, int targetLength, long targetTimestamp) {
         return hasEntry
                 && compareEntry(targetKey, targetLength, targetTimestamp) < 0
                 && (block + 1 == blockCount
-                        || Long.compareUnsigned(Keys.getPrefix(targetKey, targetLength), run.getBlockPrefix(block + 1))
+                        || Long.compareUnsigned(Keys.getPrefix(targetKey, 0, targetLength), run.getBlockPrefix(block + 1))
                                 < 0);
     }
 
     /** Returns the last block that starts before the target, or 0. */
     private int findBlock(byte[] targetKey, int targetLength, long targetTimestamp) {
-        long prefix = Keys.getPrefix(targetKey, targetLength);
+        long prefix = Keys.getPrefix(targetKey, 0, targetLength);
         int low = 0;
         int high = blockCount - 1;
         while (low < high) {

@@ -133,7 +133,7 @@ final class RunWriter implements AutoCloseable {
         if (blockCount++ == 0) {
             firstKey = Bytes.wrap(entry.copyKey());
         }
-        metadata.writeFixedLong(Keys.getPrefix(entry.key, entry.keyLength));
+        metadata.writeFixedLong(Keys.getPrefix(entry.key, 0, entry.keyLength));
         metadata.writeFixedLong(writtenBytes + blockStart);
         previousTimestamp = 0;
     }

@@ -1,5 +1,8 @@
 package dev.tidemark.worker.table;
 
+import java.util.function.Predicate;
+import dev.tidemark.worker.store.DiffList;
+
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaLayer;
 import dev.tidemark.worker.store.Keyspace;
@@ -14,22 +17,12 @@ import org.jspecify.annotations.Nullable;
  * The changes of a table in timestamp order, so that a catch-up costs what changed and not what is stored.
  *
  * <p>A <em>position</em> is a timestamp followed by a primary key, and is the same on every replica. A small transaction
- * is stored under its positions. A staged one shares the delta runs of the table's rows, which are ordered by primary key.
+ * is stored under its positions. A staged one shares the delta runs of the table's rows, which are ordered by primary key,
+ * so it is not copied.
  */
 public record ChangeHistory(Keyspace keyspace) {
-    /** Receives the changes of one key at one timestamp. */
-    @FunctionalInterface
-    public interface Visitor {
-        /**
-         * Visits a change, or returns false to stop before it.
-         *
-         * @param change its value is a {@link DiffList} of rows, except in an accumulation table
-         */
-        boolean visit(long timestamp, Cursor change, int primaryKeyLength);
-    }
-
     static KeyspaceOptions createOptions(ValueKind deltaKind) {
-        return new KeyspaceOptions(deltaKind, false, KeyspaceOptions.Retention.RECENT_LAYERS);
+        return new KeyspaceOptions(deltaKind, false, KeyspaceOptions.Retention.TIME_ORDERED);
     }
 
     public static byte[] encodePosition(long timestamp, byte[] primaryKey) {
@@ -39,20 +32,24 @@ public record ChangeHistory(Keyspace keyspace) {
                 .array();
     }
 
-    /** Visits the changes from {@code position} to {@code lastTimestamp}. Returns the position at which it stopped early. */
-    public byte @Nullable [] scan(byte[] position, long lastTimestamp, Visitor visitor) {
+    public static byte[] getPrimaryKey(Cursor change) {
+        return change.copyKeySuffix(change.getKeyLength() - Long.BYTES);
+    }
+
+    /**
+     * Visits the changes from {@code position} to {@code lastTimestamp}, and returns the position of the first one for which
+     * {@code visitor} returns false. The value of a change is a {@link DiffList} of rows, except in an accumulation table.
+     */
+    public byte @Nullable [] scan(byte[] position, long lastTimestamp, Predicate<Cursor> visitor) {
         long firstTimestamp = ByteBuffer.wrap(position).getLong();
         for (Layer layer : keyspace.getLayers().reversed()) {
             if (layer.getMaxTimestamp() < firstTimestamp || layer.getMinTimestamp() > lastTimestamp) {
                 continue;
             }
-            Cursor cursor = layer instanceof DeltaLayer stage ? stage.openDeltaCursor() : layer.openCursor(0);
-            int timestampLength = layer instanceof DeltaLayer ? 0 : Long.BYTES;
-            boolean found = cursor.seek(getSeekKey(layer, position, firstTimestamp));
-            for (; found && cursor.getTimestamp() <= lastTimestamp; found = cursor.next()) {
-                int primaryKeyLength = cursor.getKeyLength() - timestampLength;
-                if (!visitor.visit(cursor.getTimestamp(), cursor, primaryKeyLength)) {
-                    return encodePosition(cursor.getTimestamp(), cursor.copyKeySuffix(primaryKeyLength));
+            Cursor cursor = layer.openCursor(0);
+            for (boolean found = cursor.seek(position); found && cursor.getTimestamp() <= lastTimestamp; found = cursor.next()) {
+                if (!visitor.test(cursor)) {
+                    return cursor.copyKey();
                 }
             }
         }
@@ -75,13 +72,5 @@ public record ChangeHistory(Keyspace keyspace) {
 
     void append(byte[] primaryKey, long timestamp, byte[] diffList) {
         keyspace.put(encodePosition(timestamp, primaryKey), timestamp, diffList);
-    }
-
-    private static byte[] getSeekKey(Layer layer, byte[] position, long firstTimestamp) {
-        if (!(layer instanceof DeltaLayer stage)) {
-            return position;
-        }
-        int start = stage.timestamp() == firstTimestamp ? Long.BYTES : position.length;
-        return Arrays.copyOfRange(position, start, position.length);
     }
 }

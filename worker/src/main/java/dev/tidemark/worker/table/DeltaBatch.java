@@ -1,7 +1,7 @@
 package dev.tidemark.worker.table;
 
 import dev.tidemark.worker.store.DeltaRuns;
-import dev.tidemark.worker.store.Memtable;
+import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import java.util.ArrayList;
@@ -26,11 +26,11 @@ public record DeltaBatch(long timestamp, int level, Map<Integer, Run> runs) {
             RunDirectory directory, List<DeltaTarget> targets, List<KeyedUpdate> updates, long timestamp) {
         Map<Integer, Run> runs = new HashMap<>();
         for (DeltaTarget target : targets) {
-            Memtable deltas = new Memtable();
+            DeltaBuffer deltas = new DeltaBuffer(updates.size());
             target.writeDeltas(updates, deltas);
             runs.put(
                     target.getId(),
-                    DeltaRuns.writeMemtable(directory, target.getKeyspace().getOptions(), deltas));
+                    DeltaRuns.writeBuffer(directory, target.getKeyspace().getOptions(), deltas));
         }
         return new DeltaBatch(timestamp, 0, runs);
     }

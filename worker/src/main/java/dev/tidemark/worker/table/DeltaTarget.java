@@ -1,7 +1,7 @@
 package dev.tidemark.worker.table;
 
 import dev.tidemark.worker.store.Keyspace;
-import dev.tidemark.worker.store.Memtable;
+import dev.tidemark.worker.store.DeltaBuffer;
 import java.util.List;
 
 /** A keyspace whose changes can be computed from unordered updates of its table, ahead of their commit. */
@@ -12,5 +12,5 @@ public interface DeltaTarget {
     Keyspace getKeyspace();
 
     /** Puts the deltas that {@code updates} cause into {@code deltas}. Any thread may call it. */
-    void writeDeltas(List<KeyedUpdate> updates, Memtable deltas);
+    void writeDeltas(List<KeyedUpdate> updates, DeltaBuffer deltas);
 }

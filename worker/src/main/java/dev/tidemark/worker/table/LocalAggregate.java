@@ -9,7 +9,7 @@ import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
-import dev.tidemark.worker.store.Memtable;
+import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.List;
 
@@ -62,11 +62,11 @@ public final class LocalAggregate implements DerivedKeyspace {
     }
 
     @Override
-    public void writeDeltas(List<KeyedUpdate> updates, Memtable deltas) {
+    public void writeDeltas(List<KeyedUpdate> updates, DeltaBuffer deltas) {
         Accumulator accumulator = new Accumulator(definition.accumulation());
         updates.forEach(update -> accumulator.add(update.row(), update.diff()));
         for (Update group : accumulator.drain()) {
-            deltas.put(encodeKey(group.row()), 0, group.row().getEncoded());
+            deltas.add(encodeKey(group.row()), group.row().getEncoded());
         }
     }
 

@@ -10,7 +10,7 @@ import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
-import dev.tidemark.worker.store.Memtable;
+import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.Arrays;
 import java.util.List;
@@ -63,20 +63,20 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
     }
 
     @Override
-    public void writeDeltas(List<KeyedUpdate> updates, Memtable deltas) {
+    public void writeDeltas(List<KeyedUpdate> updates, DeltaBuffer deltas) {
         ByteWriter scratch = new ByteWriter(32);
         for (KeyedUpdate update : updates) {
-            byte[] delta = DiffList.encode(encodeValue(update.primaryKey(), scratch), update.diff());
-            deltas.put(encodeKey(update.row(), update.primaryKey(), scratch), 0, delta);
+            writeKey(deltas.startKey(), update.row(), update.primaryKey());
+DiffList.write(deltas.startValue(), encodeValue(update.primaryKey(), scratch), update.diff());
         }
     }
 
     private byte[] encodeKey(Row row, byte[] primaryKey, ByteWriter scratch) {
         scratch.reset();
-        KeyCodec.writeColumns(scratch, row, definition.columns());
-        scratch.writeRaw(primaryKey, 0, primaryKey.length);
-        return scratch.toByteArray();
-    }
+        writeKey(scratch, row, primaryKey); return scratch.toByteArray(); }
+
+private void writeKey(ByteWriter writer, Row row, byte[] primaryKey) {
+KeyCodec.writeColumns(writer, row, definition.columns()); writer.writeRaw(primaryKey, 0, primaryKey.length); }
 
     private static byte[] encodeValue(byte[] primaryKey, ByteWriter scratch) {
         scratch.reset();

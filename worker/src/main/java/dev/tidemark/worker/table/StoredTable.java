@@ -12,7 +12,7 @@ import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
-import dev.tidemark.worker.store.Memtable;
+import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -129,14 +129,16 @@ public final class StoredTable implements DeltaTarget {
     }
 
     @Override
-    public void writeDeltas(List<KeyedUpdate> updates, Memtable deltas) {
+    public void writeDeltas(List<KeyedUpdate> updates, DeltaBuffer deltas) {
         int keyWidth = definition.primaryKey().size();
         for (KeyedUpdate update : updates) {
-            byte[] delta = isAdditive()
-                    ? AdditiveRows.multiply(update.row(), update.diff(), keyWidth)
-                            .getEncoded()
-                    : DiffList.encode(update.row().getEncoded(), update.diff());
-            deltas.put(update.primaryKey(), 0, delta);
+            byte[] key = update.primaryKey();
+if (isAdditive()) {
+deltas.add(key, AdditiveRows.multiply(update.row(), update.diff(), keyWidth).getEncoded());
+} else {
+deltas.startKey().writeRaw(key, 0, key.length);
+DiffList.write(deltas.startValue(), update.row().getEncoded(), update.diff());
+}
         }
     }
 

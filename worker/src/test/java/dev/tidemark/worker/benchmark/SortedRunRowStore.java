@@ -1,5 +1,7 @@
 package dev.tidemark.worker.benchmark;
 
+import dev.tidemark.worker.store.DeltaBuffer;
+
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.worker.store.Cursor;
@@ -49,11 +51,12 @@ final class SortedRunRowStore implements RowStore {
     public void commitStage(List<byte[]> keys, List<byte[]> rows, boolean isDeletion) {
         List<Run> runs = new ArrayList<>();
         for (int start = 0; start < keys.size(); start += STAGE_BATCH_ROWS) {
-            Memtable deltas = new Memtable();
+            DeltaBuffer deltas = new DeltaBuffer(STAGE_BATCH_ROWS);
             for (int index = start; index < Math.min(keys.size(), start + STAGE_BATCH_ROWS); index++) {
-                deltas.put(keys.get(index), 0, DiffList.encode(rows.get(index), isDeletion ? -1 : 1));
+                deltas.startKey().writeRaw(keys.get(index), 0, keys.get(index).length);
+DiffList.write(deltas.startValue(), rows.get(index), isDeletion ? -1 : 1);
             }
-            runs.add(DeltaRuns.writeMemtable(directory, OPTIONS, deltas));
+            runs.add(DeltaRuns.writeBuffer(directory, OPTIONS, deltas));
         }
         keyspace.commitDeltas(runs, ++timestamp);
         directory.release(runs);

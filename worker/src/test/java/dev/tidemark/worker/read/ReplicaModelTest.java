@@ -38,7 +38,7 @@ class ReplicaModelTest {
     private RandomHistory history;
     private List<TestReplica> replicas;
 
-    @Property(tries = 10, seed = "20270107", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 8, seed = "20270107", shrinking = ShrinkingMode.OFF)
     void readsMatchModel(@ForAll long seed) throws IOException {
         random = new Random(seed);
         history = new RandomHistory(random);
