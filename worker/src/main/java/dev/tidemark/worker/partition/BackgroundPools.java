@@ -1,6 +1,7 @@
 package dev.tidemark.worker.partition;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -8,15 +9,17 @@ import java.util.concurrent.Semaphore;
 /**
  * The threads and the memory limits that the replicas of one worker share. Each kind of task has its own pool, so that a
  * long merge never delays a staged commit or a checkpoint. The queues are bounded by their producers: one task per
- * keyspace, staged table or replica, and staged chunks by {@link #reserveChunkMemory}.
+ * layer, staged table or replica, and staged chunks by {@link #reserveChunkMemory}.
  */
 public final class BackgroundPools implements AutoCloseable {
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
     private static final long MIN_MEMTABLE_BYTES = 1 << 20;
+    private static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
 
     final ExecutorService staging;
     final ExecutorService checkpoints;
-    final ExecutorService compactions;
+    private final ExecutorService smallMerges;
+    private final ExecutorService largeMerges;
     final ExecutorService builds;
     private final long memoryBytes;
     private final int chunkMemoryBytes;
@@ -26,7 +29,8 @@ public final class BackgroundPools implements AutoCloseable {
     public BackgroundPools(int threadCount, long memoryBytes) {
         this.staging = createPool("worker-stage-", Math.max(2, threadCount));
         this.checkpoints = createPool("worker-checkpoint-", 2);
-        this.compactions = createPool("worker-compaction-", Math.max(2, threadCount / 2));
+        this.smallMerges = createPool("worker-small-merge-", Math.max(1, threadCount / 2));
+        this.largeMerges = createPool("worker-large-merge-", Math.max(1, threadCount / 3));
         this.builds = createPool("worker-build-", Math.max(1, threadCount / 2));
         this.memoryBytes = memoryBytes;
         this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
@@ -42,7 +46,11 @@ public final class BackgroundPools implements AutoCloseable {
     /** Waits for the running tasks, so the replicas must be closed first. */
     @Override
     public void close() {
-        List.of(staging, checkpoints, compactions, builds).forEach(ExecutorService::close);
+        List.of(staging, checkpoints, smallMerges, largeMerges, builds).forEach(ExecutorService::close);
+    }
+
+    Executor getMergePool(long inputBytes) {
+        return inputBytes <= MAX_SMALL_MERGE_BYTES ? smallMerges : largeMerges;
     }
 
     long getMemtableLimitBytes() {

@@ -29,7 +29,10 @@ final class Checkpointer {
     private static final long SHORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long MAX_GARBAGE_BYTES = 32 << 20;
-    private static final int MAX_UNMERGED_STAGES = 8;
+    /** Staged commits that start a checkpoint at once, and that make the apply thread wait for the previous one. */
+    private static final int MAX_UNMERGED_STAGES = 32;
+
+    private static final int MAX_UNFLUSHED_STAGES = 256;
     /** Measuring the memtables visits every keyspace, so it is repeated only after this many bytes of log. */
     private static final long MEASUREMENT_INTERVAL_BYTES = 64 << 10;
 
@@ -75,6 +78,9 @@ final class Checkpointer {
     /** Starts a checkpoint if one is due. It blocks only if the memtables fill faster than the disk accepts them. */
     void startIfDue(long timestamp, Horizon horizon) {
         boolean isOverLimit = isOverMemoryLimit();
+        if (committedStageCount >= MAX_UNFLUSHED_STAGES) {
+            awaitLastCheckpoint();
+        }
         if (!lastCheckpoint.isDone()) {
             return;
         }

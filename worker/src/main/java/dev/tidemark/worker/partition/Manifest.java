@@ -1,17 +1,15 @@
 package dev.tidemark.worker.partition;
 
-import dev.tidemark.worker.store.KeyspaceOptions;
-
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.worker.store.DeltaLayer;
 import dev.tidemark.worker.store.Horizon;
+import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.RecordFile;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import dev.tidemark.worker.store.RunLayer;
-import dev.tidemark.worker.store.ValueKind;
 import dev.tidemark.worker.table.DeltaBatch;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -20,10 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of one partition. Methods may be called by any thread unless they name the apply thread. */
 public final class PartitionReplica implements AutoCloseable {
+    private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final int partition;
     private final ReplicaTasks tasks;
     private final TableSet tables;
@@ -31,6 +35,7 @@ public final class PartitionReplica implements AutoCloseable {
     private final Checkpointer checkpointer;
     private volatile long appliedTimestamp;
     private volatile Horizon horizon;
+    private volatile boolean hasCompactionBacklog;
 
     private PartitionReplica(ReplicaTasks tasks, Manifest manifest) {
         this.partition = manifest.partition();
@@ -142,6 +147,10 @@ public final class PartitionReplica implements AutoCloseable {
 
     /** Starts a checkpoint if one is due, and applies back pressure. Apply thread only, between entries. */
     public void checkpointIfDue() {
+        while (hasCompactionBacklog && !getFailure().isDone()) {
+            LockSupport.parkNanos(BACKLOG_POLL_NANOS);
+            startCompactions();
+        }
         checkpointer.startIfDue(appliedTimestamp, horizon);
     }
 
@@ -152,17 +161,7 @@ public final class PartitionReplica implements AutoCloseable {
 
     /** Starts the compactions that are due, and deletes the files that nothing needs any longer. */
     public void runMaintenance() throws IOException {
-        try (RunDirectory.Pin pin = getDirectory().tryPin()) {
-            if (pin == null) {
-                return;
-            }
-            for (Keyspace keyspace : getKeyspaces()) {
-                Runnable compaction = keyspace.planCompaction(horizon);
-                if (compaction != null) {
-                    tasks.execute(tasks.pools().compactions, compaction);
-                }
-            }
-        }
+        startCompactions();
         getDirectory().deleteUnpinnedRuns();
     }
 
@@ -170,6 +169,21 @@ public final class PartitionReplica implements AutoCloseable {
     @Override
     public void close() {
         getDirectory().close();
+    }
+
+    private void startCompactions() {
+        try (RunDirectory.Pin pin = getDirectory().tryPin()) {
+            if (pin == null) {
+                return;
+            }
+            for (Keyspace keyspace : getKeyspaces()) {
+                Keyspace.Compaction compaction = keyspace.planCompaction(horizon);
+                if (compaction != null) {
+                    tasks.execute(tasks.pools().getMergePool(compaction.inputBytes()), compaction.task());
+                }
+            }
+            hasCompactionBacklog = getKeyspaces().stream().anyMatch(Keyspace::hasCompactionBacklog);
+        }
     }
 
     private void applyRecord(PartitionRecord record, long entryTimestamp) {

@@ -100,7 +100,10 @@ final class StagedTable {
             merging = true;
             List<DeltaTarget> targets = table.getDeltaTargets();
             tasks.execute(
-                    tasks.pools().compactions,
+                    tasks.pools()
+                            .getMergePool(inputs.stream()
+                                    .mapToLong(DeltaBatch::getByteCount)
+                                    .sum()),
                     () -> finishMerge(inputs, DeltaBatch.merge(tasks.directory(), targets, inputs)));
         }
     }

@@ -19,8 +19,11 @@ record HistoryReader(StoredTable table, Page page, long afterTimestamp) {
         return position == null ? null : PageToken.of(table.getHistoryId(), position);
     }
 
-    private boolean visitChange(Cursor change) { if (!page.tryVisit()) { return false; }
-long timestamp = change.getTimestamp();
+    private boolean visitChange(Cursor change) {
+        if (!page.tryVisit()) {
+            return false;
+        }
+        long timestamp = change.getTimestamp();
         if (table.isAdditive()) {
             // The log has only the difference, but a reader expects the old sum retracted and the new sum inserted.
             byte[] primaryKey = ChangeHistory.getPrimaryKey(change);

@@ -22,7 +22,7 @@ public final class ReadService implements AutoCloseable {
     private static final long INLINE_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
     private static final long PAGE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-private static final int MAX_INLINE_KEY_COUNT = 256;
+    private static final int MAX_INLINE_KEY_COUNT = 256;
     private static final int MAX_QUEUED_READS = 4096;
 
     private final ReplicaLookup replicas;
@@ -94,18 +94,25 @@ private static final int MAX_INLINE_KEY_COUNT = 256;
                 && (keyCount > 0
                         || request.afterTimestamp() != null
                         || ReadPath.findStoredAccumulation(request.spec()) != null);
-        enqueue(isLookUp ? lookUpPool : scanPool, response, () -> { execution.runTimeSlice(PAGE_SLICE_NANOS); completeRead(execution, response); });
+        enqueue(isLookUp ? lookUpPool : scanPool, response, () -> {
+            execution.runTimeSlice(PAGE_SLICE_NANOS);
+            completeRead(execution, response);
+        });
     }
 
     /** Under overload, a request that has waited long is refused, because its caller has already tried elsewhere. */
-private void enqueue(Executor pool, CompletableFuture<WorkerProtocol.ReadResponse> response, Runnable step) {
-long deadlineNanos = System.nanoTime() + QUEUE_TIMEOUT_NANOS;
-pool.execute(() -> {
-if (System.nanoTime() - deadlineNanos > 0) { refuse(response, new WorkerProtocol.Unavailable("the read timed out in the queue of this worker")); } else { runGuarded(response, step); }
-});
-}
+    private void enqueue(Executor pool, CompletableFuture<WorkerProtocol.ReadResponse> response, Runnable step) {
+        long deadlineNanos = System.nanoTime() + QUEUE_TIMEOUT_NANOS;
+        pool.execute(() -> {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                refuse(response, new WorkerProtocol.Unavailable("the read timed out in the queue of this worker"));
+            } else {
+                runGuarded(response, step);
+            }
+        });
+    }
 
-private void completeRead(ReadExecution execution, CompletableFuture<WorkerProtocol.ReadResponse> response) {
+    private void completeRead(ReadExecution execution, CompletableFuture<WorkerProtocol.ReadResponse> response) {
         WorkerProtocol.Rows rows = execution.finish();
         readCounter.increment();
         scannedRowCounter.increment(rows.scannedRowCount());

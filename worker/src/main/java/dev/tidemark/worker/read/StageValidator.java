@@ -8,7 +8,6 @@ import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaLayer;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Snapshot;
-import dev.tidemark.worker.store.ValueKind;
 import dev.tidemark.worker.table.ChangeHistory;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.StoredTable;
@@ -98,6 +97,8 @@ final class StageValidator {
 
     private DeltaLayer sumBatches(List<DeltaBatch> inputs) {
         return new DeltaLayer(
-                Objects.requireNonNull(DeltaBatch.collectRuns(inputs, table.getId())), table.getKeyspace().getOptions(), 0);
+                Objects.requireNonNull(DeltaBatch.collectRuns(inputs, table.getId())),
+                table.getKeyspace().getOptions(),
+                0);
     }
 }

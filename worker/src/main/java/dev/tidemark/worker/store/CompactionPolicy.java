@@ -13,18 +13,18 @@ final class CompactionPolicy {
     private static final int GARBAGE_RATIO = 4;
 
     private static final long MAX_SMALL_LAYER_BYTES = 1 << 20;
-private static final int MIN_SMALL_LAYER_COUNT = 16;
+    private static final int MIN_SMALL_LAYER_COUNT = 16;
 
-private CompactionPolicy() {}
+    private CompactionPolicy() {}
 
     /** Returns the oldest layers that can be removed without being read. */
-    static List<Layer> selectExpiredLayers(List<Layer> layers, KeyspaceOptions options, Horizon horizon) {
+    static List<Layer> selectExpiredLayers(List<Layer> stored, KeyspaceOptions options, Horizon horizon) {
         long oldestNeededTimestamp = switch (options.retention()) {
             case VISIBLE_VERSIONS -> 0;
             case UNTIL_EXPIRY -> horizon.expiryTimestamp();
             case TIME_ORDERED -> horizon.since() + 1;
         };
-        List<Layer> stored = getStoredLayers(layers);
+
         int start = stored.size();
         while (start > 0 && stored.get(start - 1).getMaxTimestamp() < oldestNeededTimestamp) {
             start--;
@@ -33,14 +33,17 @@ private CompactionPolicy() {}
     }
 
     /** Returns the inputs of the most useful merge, newest first, or an empty list. */
-    static List<Layer> selectInputs(List<Layer> layers, KeyspaceOptions options, Horizon horizon) {
-        List<Layer> stored = getStoredLayers(layers);
-        if (stored.isEmpty() || options.isTimeOrdered()) { return selectSmallLayers(stored); }
+    static List<Layer> selectInputs(
+            List<Layer> stored, boolean endsWithOldest, KeyspaceOptions options, Horizon horizon) {
+
+        if (stored.isEmpty() || options.isTimeOrdered()) {
+            return selectSmallLayers(stored);
+        }
         boolean expires = options.retention() == KeyspaceOptions.Retention.UNTIL_EXPIRY;
-        if (expires && isMostlyExpired(stored.getLast(), horizon)) {
+        if (endsWithOldest && expires && isMostlyExpired(stored.getLast(), horizon)) {
             return List.of(stored.getLast());
         }
-        if (!expires && hasExcessGarbage(stored, horizon)) {
+        if (endsWithOldest && !expires && hasExcessGarbage(stored, horizon)) {
             return stored;
         }
         for (int start = 0; start + MIN_MERGE_WIDTH <= stored.size(); start++) {
@@ -53,15 +56,6 @@ private CompactionPolicy() {}
                 .filter(layer -> layer instanceof DeltaLayer && layer.getByteCount() > MIN_LAYER_BYTES)
                 .limit(1)
                 .toList();
-    }
-
-    /** Returns the layers that are older than every memtable. */
-    private static List<Layer> getStoredLayers(List<Layer> layers) {
-        int start = layers.size();
-        while (!(layers.get(start - 1) instanceof Memtable)) {
-            start--;
-        }
-        return layers.subList(start, layers.size());
     }
 
     /** A time-ordered keyspace is merged only so that frequent staged commits do not keep thousands of files mapped. */

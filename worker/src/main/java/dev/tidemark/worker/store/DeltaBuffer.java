@@ -1,11 +1,11 @@
 package dev.tidemark.worker.store;
 
 import dev.tidemark.core.codec.ByteWriter;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Collects the unordered deltas of one run. Callers encode them in place, so that no delta allocates. Not thread-safe. */
 public final class DeltaBuffer {

@@ -34,9 +34,10 @@ public record DeltaLayer(List<Run> runs, KeyspaceOptions options, long timestamp
     @Override
     public Cursor openCursor(long oldestTimestamp) {
         if (options.isTimeOrdered()) {
-return new TimeOrderedCursor(openDeltaCursor(), timestamp);
-}
-return new DeltaCursor(mergeRuns(runs), options.kind(), timestamp, options.kind() instanceof ValueKind.Replacing);
+            return new TimeOrderedCursor(openDeltaCursor(), timestamp);
+        }
+        return new DeltaCursor(
+                mergeRuns(runs), options.kind(), timestamp, options.kind() instanceof ValueKind.Replacing);
     }
 
     /** Returns a cursor whose values are the summed deltas themselves. */

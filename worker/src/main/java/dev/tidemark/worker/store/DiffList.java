@@ -13,8 +13,6 @@ public final class DiffList {
 
     private DiffList() {}
 
-    
-
     public static void write(ByteWriter writer, byte[] value, long diff) {
         writer.writeSigned(diff);
         writer.writeBytes(value);

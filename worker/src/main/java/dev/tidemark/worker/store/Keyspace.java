@@ -1,8 +1,10 @@
 package dev.tidemark.worker.store;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +13,11 @@ import org.jspecify.annotations.Nullable;
  * its immutable layers, and any thread reads it. It owns the runs of its layers.
  */
 public final class Keyspace {
+    private static final int MAX_STORED_LAYER_COUNT = 256;
+
     private final RunDirectory directory;
     private final KeyspaceOptions options;
-    private final AtomicBoolean compacting = new AtomicBoolean();
+    private final Set<Layer> mergingLayers = new HashSet<>();
     private Memtable memtable;
     /** Newest first. The first layer is the writable memtable. */
     private volatile List<Layer> layers;
@@ -21,6 +25,9 @@ public final class Keyspace {
     private volatile long completeSince;
     private volatile boolean dropped;
     private volatile @Nullable DeletedRange deletedRange;
+
+    /** A merge of layers that hold {@code inputBytes}. */
+    public record Compaction(long inputBytes, Runnable task) {}
 
     /**
      * Creates a keyspace that takes ownership of {@code immutableLayers}.
@@ -141,25 +148,35 @@ public final class Keyspace {
         return result;
     }
 
-    /** Returns the next compaction if one is due and none is running. The caller must run it while holding a pin. */
-    public @Nullable Runnable planCompaction(Horizon horizon) {
-        if (dropped || !compacting.compareAndSet(false, true)) {
+    /**
+     * Discards what {@code horizon} makes unreadable, and returns the next merge if one is due. The caller must run it while
+     * holding a pin. While a long merge runs, the layers that are newer than its inputs can still be merged.
+     */
+    public synchronized @Nullable Compaction planCompaction(Horizon horizon) {
+        if (dropped) {
             return null;
         }
-        // A build adds the base layer first, so this order of reads never mistakes another layer for the oldest.
-        boolean hasBaseLayer = !isBuilding();
         discardUnreadableRuns(horizon);
-        List<Layer> current = layers;
-        List<Layer> inputs = CompactionPolicy.selectInputs(current, options, horizon);
-        if (inputs.isEmpty() || !hasBaseLayer) {
-            compacting.set(false);
+        List<Layer> stored = getStoredLayers();
+        List<Layer> candidates = stored.stream()
+                .takeWhile(layer -> !mergingLayers.contains(layer))
+                .toList();
+        boolean endsWithOldest = candidates.size() == stored.size() && !isBuilding();
+        List<Layer> inputs = CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon);
+        if (inputs.isEmpty()) {
             return null;
         }
-        boolean includesOldestLayer = inputs.getLast() == current.getLast();
-        return () -> {
-            replaceLayers(inputs, new LayerMerger(directory, options, horizon).merge(inputs, includesOldestLayer));
-            compacting.set(false);
-        };
+        mergingLayers.addAll(inputs);
+        boolean includesOldest = endsWithOldest && inputs.getLast() == stored.getLast();
+        return new Compaction(
+                inputs.stream().mapToLong(Layer::getByteCount).sum(),
+                () -> replaceLayers(
+                        inputs, new LayerMerger(directory, options, horizon).merge(inputs, includesOldest)));
+    }
+
+    /** Returns whether layers have been added so much faster than they are merged that writes should wait. */
+    public boolean hasCompactionBacklog() {
+        return !options.isTimeOrdered() && !dropped && getStoredLayers().size() > MAX_STORED_LAYER_COUNT;
     }
 
     /** Releases all runs. Readers that already hold a pin can finish. */
@@ -168,13 +185,23 @@ public final class Keyspace {
         layers.forEach(layer -> directory.release(layer.getRuns()));
     }
 
-    private synchronized void discardUnreadableRuns(Horizon horizon) {
-        List<Layer> expired = CompactionPolicy.selectExpiredLayers(layers, options, horizon);
-        if (!expired.isEmpty()) {
+    /** Returns the layers that are older than every memtable. */
+    private List<Layer> getStoredLayers() {
+        List<Layer> current = layers;
+        int start = current.size();
+        while (!(current.get(start - 1) instanceof Memtable)) {
+            start--;
+        }
+        return current.subList(start, current.size());
+    }
+
+    private void discardUnreadableRuns(Horizon horizon) {
+        List<Layer> expired = CompactionPolicy.selectExpiredLayers(getStoredLayers(), options, horizon);
+        if (!expired.isEmpty() && Collections.disjoint(expired, mergingLayers)) {
             replaceLayers(expired, null);
         }
         for (Layer layer : layers) {
-            if (!dropped
+            if (!mergingLayers.contains(layer)
                     && layer instanceof RunLayer stored
                     && stored.superseded() != null
                     && stored.maxTimestamp() <= horizon.since()) {
@@ -186,6 +213,7 @@ public final class Keyspace {
     }
 
     private synchronized void replaceLayers(List<Layer> inputs, @Nullable RunLayer output) {
+        inputs.forEach(mergingLayers::remove);
         boolean keepsOutput = output != null && output.getEntryCount() > 0 && !dropped;
         if (!dropped) {
             int start = layers.indexOf(inputs.getFirst());

@@ -17,10 +17,10 @@ public record KeyspaceOptions(ValueKind kind, boolean servesLookUps, Retention r
     }
 
     boolean isTimeOrdered() {
-return retention == Retention.TIME_ORDERED;
-}
+        return retention == Retention.TIME_ORDERED;
+    }
 
-long getBloomKeyCount(long entryCount) {
+    long getBloomKeyCount(long entryCount) {
         return servesLookUps ? entryCount : 0;
     }
 }

@@ -34,9 +34,10 @@ final class LayerMerger {
     private void writeVersions(List<Layer> inputs, boolean discardsTombstones, LayerWriter writer) {
         MergeCursor versions = new MergeCursor(
                 inputs.stream().map(layer -> layer.openCursor(since)).toList());
-        OlderLayerSums olderSums = options.kind() instanceof ValueKind.Additive && !options.isTimeOrdered() && inputs.size() > 1
-                ? new OlderLayerSums(inputs, options.kind())
-                : null;
+        OlderLayerSums olderSums =
+                options.kind() instanceof ValueKind.Additive && !options.isTimeOrdered() && inputs.size() > 1
+                        ? new OlderLayerSums(inputs, options.kind())
+                        : null;
         KeyBuffer completedKey = new KeyBuffer();
         boolean found = versions.seek(Cursor.NO_BYTES);
         while (found) {

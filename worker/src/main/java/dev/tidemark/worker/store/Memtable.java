@@ -53,8 +53,6 @@ public final class Memtable implements Layer {
     private volatile long minTimestamp = Long.MAX_VALUE;
     private volatile long maxTimestamp;
 
-    
-
     Memtable(boolean hasHashTable) {
         hashTable = hasHashTable ? new NodeHashTable() : null;
     }

@@ -73,7 +73,8 @@ final class RunCursor extends Cursor {
         return hasEntry
                 && compareEntry(targetKey, targetLength, targetTimestamp) < 0
                 && (block + 1 == blockCount
-                        || Long.compareUnsigned(Keys.getPrefix(targetKey, 0, targetLength), run.getBlockPrefix(block + 1))
+                        || Long.compareUnsigned(
+                                        Keys.getPrefix(targetKey, 0, targetLength), run.getBlockPrefix(block + 1))
                                 < 0);
     }
 

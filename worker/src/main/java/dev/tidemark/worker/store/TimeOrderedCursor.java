@@ -2,6 +2,7 @@ package dev.tidemark.worker.store;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+
 /** Prefixes each key of its input with the one timestamp that they share, as the keys of a time-ordered keyspace are. */
 final class TimeOrderedCursor extends Cursor {
     private final Cursor input;

@@ -1,16 +1,13 @@
 package dev.tidemark.worker.table;
 
-import java.util.function.Predicate;
-import dev.tidemark.worker.store.DiffList;
-
 import dev.tidemark.worker.store.Cursor;
-import dev.tidemark.worker.store.DeltaLayer;
+import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.ValueKind;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +44,9 @@ public record ChangeHistory(Keyspace keyspace) {
                 continue;
             }
             Cursor cursor = layer.openCursor(0);
-            for (boolean found = cursor.seek(position); found && cursor.getTimestamp() <= lastTimestamp; found = cursor.next()) {
+            for (boolean found = cursor.seek(position);
+                    found && cursor.getTimestamp() <= lastTimestamp;
+                    found = cursor.next()) {
                 if (!visitor.test(cursor)) {
                     return cursor.copyKey();
                 }

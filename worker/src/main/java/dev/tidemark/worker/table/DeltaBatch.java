@@ -1,7 +1,7 @@
 package dev.tidemark.worker.table;
 
-import dev.tidemark.worker.store.DeltaRuns;
 import dev.tidemark.worker.store.DeltaBuffer;
+import dev.tidemark.worker.store.DeltaRuns;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import java.util.ArrayList;
@@ -69,6 +69,10 @@ public record DeltaBatch(long timestamp, int level, Map<Integer, Run> runs) {
             result.add(run);
         }
         return result;
+    }
+
+    public long getByteCount() {
+        return runs.values().stream().mapToLong(Run::getByteCount).sum();
     }
 
     public void release(RunDirectory directory) {

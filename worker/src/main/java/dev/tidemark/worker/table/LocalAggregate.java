@@ -7,9 +7,9 @@ import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
-import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.List;
 

@@ -7,10 +7,10 @@ import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
-import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.Arrays;
 import java.util.List;
@@ -67,16 +67,20 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
         ByteWriter scratch = new ByteWriter(32);
         for (KeyedUpdate update : updates) {
             writeKey(deltas.startKey(), update.row(), update.primaryKey());
-DiffList.write(deltas.startValue(), encodeValue(update.primaryKey(), scratch), update.diff());
+            DiffList.write(deltas.startValue(), encodeValue(update.primaryKey(), scratch), update.diff());
         }
     }
 
     private byte[] encodeKey(Row row, byte[] primaryKey, ByteWriter scratch) {
         scratch.reset();
-        writeKey(scratch, row, primaryKey); return scratch.toByteArray(); }
+        writeKey(scratch, row, primaryKey);
+        return scratch.toByteArray();
+    }
 
-private void writeKey(ByteWriter writer, Row row, byte[] primaryKey) {
-KeyCodec.writeColumns(writer, row, definition.columns()); writer.writeRaw(primaryKey, 0, primaryKey.length); }
+    private void writeKey(ByteWriter writer, Row row, byte[] primaryKey) {
+        KeyCodec.writeColumns(writer, row, definition.columns());
+        writer.writeRaw(primaryKey, 0, primaryKey.length);
+    }
 
     private static byte[] encodeValue(byte[] primaryKey, ByteWriter scratch) {
         scratch.reset();

@@ -9,10 +9,10 @@ import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
-import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -133,12 +133,15 @@ public final class StoredTable implements DeltaTarget {
         int keyWidth = definition.primaryKey().size();
         for (KeyedUpdate update : updates) {
             byte[] key = update.primaryKey();
-if (isAdditive()) {
-deltas.add(key, AdditiveRows.multiply(update.row(), update.diff(), keyWidth).getEncoded());
-} else {
-deltas.startKey().writeRaw(key, 0, key.length);
-DiffList.write(deltas.startValue(), update.row().getEncoded(), update.diff());
-}
+            if (isAdditive()) {
+                deltas.add(
+                        key,
+                        AdditiveRows.multiply(update.row(), update.diff(), keyWidth)
+                                .getEncoded());
+            } else {
+                deltas.startKey().writeRaw(key, 0, key.length);
+                DiffList.write(deltas.startValue(), update.row().getEncoded(), update.diff());
+            }
         }
     }
 

@@ -1,10 +1,9 @@
 package dev.tidemark.worker.benchmark;
 
-import dev.tidemark.worker.store.DeltaBuffer;
-
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaRuns;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Horizon;
@@ -54,7 +53,7 @@ final class SortedRunRowStore implements RowStore {
             DeltaBuffer deltas = new DeltaBuffer(STAGE_BATCH_ROWS);
             for (int index = start; index < Math.min(keys.size(), start + STAGE_BATCH_ROWS); index++) {
                 deltas.startKey().writeRaw(keys.get(index), 0, keys.get(index).length);
-DiffList.write(deltas.startValue(), rows.get(index), isDeletion ? -1 : 1);
+                DiffList.write(deltas.startValue(), rows.get(index), isDeletion ? -1 : 1);
             }
             runs.add(DeltaRuns.writeBuffer(directory, OPTIONS, deltas));
         }
@@ -70,10 +69,10 @@ DiffList.write(deltas.startValue(), rows.get(index), isDeletion ? -1 : 1);
                 keyspace.flushMemtable(memtable, Horizon.INITIAL);
             }
         }
-        for (Runnable merge = keyspace.planCompaction(Horizon.INITIAL);
+        for (Keyspace.Compaction merge = keyspace.planCompaction(Horizon.INITIAL);
                 merge != null;
                 merge = keyspace.planCompaction(Horizon.INITIAL)) {
-            merge.run();
+            merge.task().run();
         }
         for (Run run : keyspace.getLayers().stream()
                 .flatMap(layer -> layer.getRuns().stream())

@@ -21,12 +21,15 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
+import dev.tidemark.worker.store.Horizon;
+import dev.tidemark.worker.store.Keyspace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +105,28 @@ class ReplicaBehaviorTest {
             assertThat(page.updates()).containsExactly(new Update(TestSchema.createItem(42), -1));
             assertThat(page.unfinished()).isEmpty();
         }
+    }
+
+    @Test
+    void historyOfManySmallStagesIsMergedAndKeepsItsTimestamps() {
+        long before = log.getLastTimestamp();
+        int stageCount = 20;
+        for (int id = stageCount - 1; id >= 0; id--) {
+            log.addChunk(id, ITEMS, TestSchema.createUpdates(id, id + 1, -1));
+            applyEntry(new ControlRecord.StageCommitted(id));
+        }
+        Keyspace history =
+                replica.getReplica().resolveTable(ITEMS_ID).getHistory().keyspace();
+        history.planCompaction(Horizon.INITIAL).task().run();
+        assertThat(history.getLayers()).hasSizeLessThanOrEqualTo(3);
+        WorkerProtocol.Rows page = replica.readPage(
+                ReadSpec.of(ITEMS_ID, KeyCondition.ALL), Bytes.EMPTY, before, log.getLastTimestamp(), true);
+        assertThat(page.updates())
+                .isEqualTo(TestSchema.createUpdates(0, stageCount, -1).reversed());
+        assertThat(page.timestamps())
+                .isEqualTo(LongStream.rangeClosed(before + 1, before + stageCount)
+                        .boxed()
+                        .toList());
     }
 
     @Test
