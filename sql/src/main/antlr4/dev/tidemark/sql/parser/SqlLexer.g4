@@ -1,4 +1,4 @@
-// PostgreSQL's lexical rules. The actions are in LexerActions, and scan in linear time what a regular rule cannot.
+// PostgreSQL's lexical rules. The actions, in LexerActions, scan the rest of their token.
 lexer grammar SqlLexer;
 
 options { caseInsensitive = true; superClass = LexerActions; }
@@ -20,7 +20,7 @@ DROP: 'drop'; ELSE: 'else'; ENCODING: 'encoding'; ENCRYPTED: 'encrypted'; END: '
 EXCEPT: 'except'; EXECUTE: 'execute'; EXISTS: 'exists'; EXPLAIN: 'explain'; EXTRACT: 'extract'; FALSE: 'false';
 FETCH: 'fetch'; FILTER: 'filter'; FIRST: 'first'; FOR: 'for'; FOREIGN: 'foreign'; FROM: 'from'; FULL: 'full';
 GENERATED: 'generated'; GROUP: 'group'; HAVING: 'having'; HEADER: 'header'; HOUR: 'hour'; IDENTITY: 'identity';
-IF: 'if'; ILIKE: 'ilike'; IN: 'in'; INDEX: 'index'; INNER: 'inner'; INSERT: 'insert'; INTERSECT: 'intersect';
+IF: 'if'; ILIKE: 'ilike'; IN: 'in'; INCLUDE: 'include'; INDEX: 'index'; INNER: 'inner'; INSERT: 'insert'; INTERSECT: 'intersect';
 INTERVAL: 'interval'; INTO: 'into'; IS: 'is'; ISNULL: 'isnull'; ISOLATION: 'isolation'; JOIN: 'join'; KEY: 'key';
 LAST: 'last'; LATERAL: 'lateral'; LEADING: 'leading'; LEFT: 'left'; LEVEL: 'level'; LIKE: 'like'; LIMIT: 'limit';
 LOCAL: 'local'; LOCALTIME: 'localtime'; LOCALTIMESTAMP: 'localtimestamp'; LOCKED: 'locked'; LOGIN: 'login';
@@ -46,7 +46,7 @@ ZONE: 'zone';
 OPEN: '('; CLOSE_PARENTHESIS: ')'; OPEN_BRACKET: '['; CLOSE_BRACKET: ']';
 COMMA: ','; DOT: '.'; SEMICOLON: ';'; DOUBLE_COLON: '::';
 
-LINE_COMMENT: '--' ~[\r\n]* -> skip;
+LINE_COMMENT: '--' {skipLineComment();};
 BLOCK_COMMENT: '/*' {skipBlockComment();};
 WHITESPACE: [ \t\r\n\f\u000B]+ -> skip;
 
@@ -55,7 +55,7 @@ OPERATOR_SYMBOL: [-+*/<>=~!@#%^&|`?] {scanOperator();};
 PLUS: '+'; MINUS: '-'; STAR: '*'; SLASH: '/'; PERCENT: '%'; CARET: '^'; EQUAL: '='; LESS: '<'; GREATER: '>';
 NOT_EQUAL: '<>'; LESS_OR_EQUAL: '<='; GREATER_OR_EQUAL: '>=';
 
-STRING: '\'' (~'\'' | '\'\'')* '\'' | 'e\'' (~['\\] | '\'\'' | '\\' .)* '\'';
+STRING: 'e'? '\'' {scanQuoted();};
 DOLLAR_STRING: '$' (LETTER (LETTER | [0-9])*)? '$' {scanDollarString();};
 PREFIXED_STRING: ('b' | 'x' | 'n' | 'u&') '\'';
 INTEGER: DIGITS;
@@ -63,9 +63,11 @@ DECIMAL: (DIGITS '.' DIGITS? | '.' DIGITS) EXPONENT? | DIGITS EXPONENT;
 NUMBER_WITH_SUFFIX: (DIGITS ('.' DIGITS?)? | '.' DIGITS) LETTER;
 PARAMETER: '$' [0-9]+;
 IDENTIFIER: LETTER (LETTER | [0-9$])*;
-QUOTED_IDENTIFIER: '"' (~'"' | '""')* '"';
+NON_ASCII_IDENTIFIER: (LETTER (LETTER | [0-9$])*)? NON_ASCII {scanIdentifier();};
+QUOTED_IDENTIFIER: '"' {scanQuoted();};
 UNEXPECTED: .;
 
 fragment DIGITS: [0-9]+ ('_' [0-9]+)*;
 fragment EXPONENT: 'e' [+-]? [0-9]+;
-fragment LETTER options { caseInsensitive = false; }: [a-zA-Z_\u0080-\u{10FFFF}];
+fragment LETTER: [a-z_];
+fragment NON_ASCII options { caseInsensitive = false; }: [\u0080-\u{10FFFF}];

@@ -20,6 +20,7 @@ dataStatement
 
 plannable: with? (queryTail (AS OF asOf=operand)? | insert | update | delete);
 
+withOptions: WITH '(' option (',' option)* ')';
 option: name=label '='? (optionValue | '(' identifier (',' identifier)* ')' | star='*')?;
 optionValue: STRING | '-'? (INTEGER | DECIMAL) | identifier | TRUE | FALSE | ON;
 legacyCopyOption: flag=(BINARY | CSV | HEADER) | name=(DELIMITER | NULL | QUOTE | ESCAPE | ENCODING) AS? STRING;
@@ -38,10 +39,11 @@ assignment: (identifier | nameList) '=' expression;
 returning: RETURNING selectList;
 
 definition
-    : CREATE TABLE ifNotExists? qualifiedName '(' tableElement (',' tableElement)* ')'  # createTable
+    : CREATE TABLE ifNotExists? qualifiedName '(' tableElement (',' tableElement)* ')' withOptions?  # createTable
     | CREATE TABLE ifNotExists? qualifiedName nameList? AS query (WITH NO? DATA)?     # createTableAs
     | CREATE UNIQUE? INDEX CONCURRENTLY? (ifNotExists? name=identifier)? ON ONLY? qualifiedName
-        (USING method=identifier)? '(' sortItem (',' sortItem)* ')' where?            # createIndex
+        (USING method=identifier)? '(' sortItem (',' sortItem)* ')'
+        (INCLUDE nameList)? withOptions? where?                                       # createIndex
     | CREATE (OR REPLACE)? MATERIALIZED? VIEW ifNotExists? qualifiedName nameList? AS query (WITH DATA)?  # createView
     | DROP (TABLE | INDEX CONCURRENTLY? | MATERIALIZED? VIEW) ifExists?
         qualifiedName (',' qualifiedName)* (CASCADE | RESTRICT)?                      # drop
@@ -211,7 +213,7 @@ unreservedKeyword
     : ABORT | ADD | ADMINISTRATOR | ALTER | ALWAYS | AT | BEGIN | BY | CASCADE | CHAIN | CHAR | CHARACTER
     | CHARACTERISTICS | CLOSE | COMMIT | COMMITTED | CONFLICT | CONTINUE | COPY | CSV | DATA | DAY
     | DEALLOCATE | DELETE | DELIMITER | DISCARD | DOUBLE | DROP | ENCODING | ENCRYPTED | ESCAPE | EXECUTE
-    | EXPLAIN | FILTER | FIRST | GENERATED | HEADER | HOUR | IDENTITY | IF | INDEX | INSERT | INTERVAL
+    | EXPLAIN | FILTER | FIRST | GENERATED | HEADER | HOUR | IDENTITY | IF | INCLUDE | INDEX | INSERT | INTERVAL
     | ISOLATION | KEY | LAST | LEVEL | LOCAL | LOCKED | LOGIN | MATERIALIZED | MINUTE | MONTH | NAMES | NEXT | NO
     | NOTHING | NOWAIT | NULLS | ORDINALITY | OVERRIDING | PASSWORD | PRECISION | PREPARE | PROGRAM | QUOTE
     | READ | REFRESH | RELEASE | RENAME | REPEATABLE | REPLACE | RESET | RESTRICT | ROLE | ROLLBACK | ROWS

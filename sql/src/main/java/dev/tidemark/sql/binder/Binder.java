@@ -86,11 +86,28 @@ public final class Binder {
                 binder.coerceArgument(binder.bind(node), type, construct), context::allocateCallSite, List.of());
     }
 
+    /** Binds a text that the statement evaluates twice, and that therefore must not be volatile. */
+    public Expression bindRepeatableText(ExpressionNode node, String construct) {
+        ExpressionBinder binder = new ExpressionBinder(context, Scope.EMPTY, Clause.createScalarClause(construct));
+        Expression value = binder.coerceArgument(binder.bind(node), SqlType.TEXT, construct);
+        if (Expressions.isVolatile(value)) {
+            throw SqlException.createUnsupported("a volatile function in " + construct);
+        }
+        return value;
+    }
+
     /** Binds the default of {@code column}, for the catalog. Its volatile calls are not seeded yet. */
     public Expression bindDefault(ExpressionNode node, ColumnDefinition column) {
-        Expression value =
-                new ExpressionBinder(context, Scope.EMPTY, Clause.createScalarClause("DEFAULT expressions")).bind(node);
-        return Expressions.foldConstants(context.castForColumn(value, column));
+        try {
+            Expression value = new ExpressionBinder(
+                            context, Scope.EMPTY, Clause.createScalarClause("DEFAULT expressions"))
+                    .bind(node);
+            return Expressions.foldConstants(context.castForColumn(value, column));
+        } catch (SqlException e) {
+            throw e.getState() == SqlState.UNDEFINED_COLUMN
+                    ? SqlException.createUnsupported("a column reference in a DEFAULT expression")
+                    : e;
+        }
     }
 
     /** Binds a CHECK constraint, for the catalog. Its columns are positions in {@code table}. */

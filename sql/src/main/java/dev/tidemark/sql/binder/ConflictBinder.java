@@ -120,7 +120,7 @@ final class ConflictBinder {
                     ? keepFirstOfEachKey(inserted, rowNumber)
                     : skipConflictsInOrder(inserted, rowNumber);
         }
-        return target.finishWrite(inserted, null, BoundWrite.createRow(inserted.columns()), List.of());
+        return target.finishWrite(inserted.relation(), null, WriteTarget.RowVersion.of(inserted.columns()), List.of());
     }
 
     private Projection keepFirstOfEachKey(Projection rows, Column rowNumber) {
@@ -248,7 +248,10 @@ final class ConflictBinder {
         Expression oldRow = new Expression.Case(
                 List.of(isNew), List.of(new Constant(null, SqlType.RECORD)), BoundWrite.createRow(existing));
         return target.finishWrite(
-                newRow, oldRow, target.checkUpdatedRow(newRow.columns(), assigned.keySet()), List.of());
+                newRow.relation(),
+                new WriteTarget.RowVersion(existing, oldRow),
+                target.checkUpdatedRow(newRow.columns(), assigned.keySet()),
+                List.of());
     }
 
     private Expression createIsNew(List<Column> existing) {

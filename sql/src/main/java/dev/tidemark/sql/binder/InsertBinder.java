@@ -156,6 +156,10 @@ final class InsertBinder {
 
     private BoundWrite finishInsert(Projection row) {
         return target.finishWrite(
-                row, null, target.checkNewRow(row.columns(), BoundWrite.createRow(row.columns())), List.of());
+                row.relation(),
+                null,
+                new WriteTarget.RowVersion(
+                        row.columns(), target.checkNewRow(row.columns(), BoundWrite.createRow(row.columns()))),
+                List.of());
     }
 }

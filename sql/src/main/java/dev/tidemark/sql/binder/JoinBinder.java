@@ -71,11 +71,7 @@ final class JoinBinder {
                                 deferred),
                         merged);
         List<Scope.Field> inputFields = fields.stream()
-                .map(field -> new Scope.Field(
-                        field.relationName(),
-                        field.name(),
-                        field.column(),
-                        field.qualifiedOnly() || names.contains(field.name())))
+                .map(field -> names.contains(field.name()) ? field.toQualifiedOnly() : field)
                 .toList();
         return new FromBinder.Source(
                 projection.relation(),

@@ -31,7 +31,11 @@ final class Scope {
      *
      * @param qualifiedOnly whether {@code *} and unqualified names skip it, as they do a column that USING has merged
      */
-    record Field(@Nullable String relationName, String name, Column column, boolean qualifiedOnly) {}
+    record Field(@Nullable String relationName, String name, Column column, boolean qualifiedOnly) {
+        Field toQualifiedOnly() {
+            return new Field(relationName, name, column, true);
+        }
+    }
 
     private Scope(
             @Nullable Scope parent,

@@ -61,12 +61,12 @@ final class UpdateBinder {
                         .mapToObj(position ->
                                 assigned.getOrDefault(position, scan.columns().get(position)))
                         .toList());
-        Expression checked = target.checkUpdatedRow(newRow.columns(), assigned.keySet());
-        return target.finishWrite(newRow, BoundWrite.createRow(scan.columns()), checked, others.fields());
+        WriteTarget.RowVersion checked = target.checkUpdatedRow(newRow.columns(), assigned.keySet());
+        return target.finishWrite(
+                newRow.relation(), WriteTarget.RowVersion.of(scan.columns()), checked, others.fields());
     }
 
     BoundWrite bindDelete() {
-        return target.finishWrite(
-                new Projection(matches, scan.columns()), BoundWrite.createRow(scan.columns()), null, others.fields());
+        return target.finishWrite(matches, WriteTarget.RowVersion.of(scan.columns()), null, others.fields());
     }
 }

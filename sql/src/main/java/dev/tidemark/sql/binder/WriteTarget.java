@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The table of one write, with the logic that INSERT, UPDATE and DELETE share. */
@@ -145,26 +146,57 @@ final class WriteTarget {
         return Guards.checkConstraints(table, row, IntStream.range(0, row.size()), value);
     }
 
-    /** Returns {@code row} as a record, unless it violates a constraint. Only the columns at {@code assignedPositions} can have become NULL. */
-    Expression checkUpdatedRow(List<Column> row, Set<Integer> assignedPositions) {
-        return Guards.checkConstraints(
-                table, row, assignedPositions.stream().mapToInt(Integer::intValue), BoundWrite.createRow(row));
+    /** Returns {@code row} with a value that fails if it violates a constraint. Only the columns at {@code assignedPositions} can have become NULL. */
+    RowVersion checkUpdatedRow(List<Column> row, Set<Integer> assignedPositions) {
+        return new RowVersion(
+                row,
+                Guards.checkConstraints(
+                        table, row, assignedPositions.stream().mapToInt(Integer::intValue), BoundWrite.createRow(row)));
     }
 
-    /** Adds the RETURNING clause, which sees {@code row} as the table, and {@code otherFields}. */
+    /** The row before or after a change: its {@code columns} for RETURNING, and the {@code value} that the plan outputs. */
+    record RowVersion(List<Column> columns, Expression value) {
+        static RowVersion of(List<Column> columns) {
+            return new RowVersion(columns, BoundWrite.createRow(columns));
+        }
+    }
+
+    /** Adds the RETURNING clause. It sees the new row, or else the old one, as the table, both as {@code old} and {@code new}, and {@code otherFields}. */
     BoundWrite finishWrite(
-            Projection row, @Nullable Expression oldRow, @Nullable Expression newRow, List<Scope.Field> otherFields) {
-        BoundWrite write = BoundWrite.create(table.id(), row.relation(), oldRow, newRow);
+            Relation relation,
+            @Nullable RowVersion oldRow,
+            @Nullable RowVersion newRow,
+            List<Scope.Field> otherFields) {
+        BoundWrite write = BoundWrite.create(
+                table.id(), relation, oldRow == null ? null : oldRow.value(), newRow == null ? null : newRow.value());
         if (node.returning().isEmpty()) {
             return write;
         }
+        Projection nulls = context.getPlanning()
+                .materialize(
+                        relation,
+                        table.columns().stream()
+                                .map(column -> new Constant(null, column.type()))
+                                .toList());
+        List<Scope.Field> versionFields = Stream.concat(
+                        Scope.createFields("old", table, oldRow == null ? nulls.columns() : oldRow.columns()).stream(),
+                        Scope.createFields("new", table, newRow == null ? nulls.columns() : newRow.columns()).stream())
+                .map(Scope.Field::toQualifiedOnly)
+                .toList();
+        List<Scope.Field> fields = Relations.concat(
+                createFields(
+                        Objects.requireNonNull(newRow != null ? newRow : oldRow).columns()),
+                otherFields);
         SelectList list = SelectList.bindItems(
                 node.returning(),
-                createBinder("RETURNING", Relations.concat(createFields(row.columns()), otherFields)));
+                new ExpressionBinder(
+                        context,
+                        outer.createChild(versionFields).createChild(fields),
+                        Clause.createRowClause("RETURNING", deferred)));
         List<Expression> values = Relations.mapAll(list.outputs(), context::resolveUnknown);
         return new BoundWrite(
                 table.id(),
-                deferred.attachColumns(row.relation(), values),
+                deferred.attachColumns(nulls.relation(), values),
                 Relations.concat(
                         write.outputs().subList(0, StatementPlan.Write.RETURNING_ROW),
                         List.of(BoundWrite.createRow(values))),

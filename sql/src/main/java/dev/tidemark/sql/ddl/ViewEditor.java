@@ -22,6 +22,9 @@ final class ViewEditor {
         ViewDefinition replaced = create.orReplace() && !create.materialized()
                 ? RelationNames.findView(context.getCatalog(), create.name())
                 : null;
+        if (create.orReplace() && RelationNames.findTable(context.getCatalog(), create.name()) != null) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + create.name() + "\" is not a view");
+        }
         if (replaced == null && !editor.checkNewName(create.name(), create.ifNotExists())) {
             return;
         }

@@ -206,10 +206,10 @@ final class DefinitionBuilder {
                 : new Definition.Key(name, context.PRIMARY() != null, Tokens.getNames(context.nameList()));
     }
 
-    /** The direction of a column is dropped, because an index only finds rows and never orders them. */
+    /** Directions, INCLUDE, storage parameters and the predicate of an index that is not unique are dropped, because they affect no result. */
     private Definition buildCreateIndex(CreateIndexContext context) {
-        if (context.where() != null) {
-            throw SqlException.createUnsupported("a partial index");
+        if (context.UNIQUE() != null && context.where() != null) {
+            throw SqlException.createUnsupported("a unique partial index");
         }
         String method = Tokens.findName(context.method);
         if (method != null && !method.equals("btree") && !method.equals("hash")) {

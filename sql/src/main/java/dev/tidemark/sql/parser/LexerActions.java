@@ -1,20 +1,53 @@
 package dev.tidemark.sql.parser;
 
+import com.google.common.base.Ascii;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import java.util.function.IntPredicate;
 import org.antlr.v4.runtime.CharStream;
 import org.antlr.v4.runtime.IntStream;
 import org.antlr.v4.runtime.Lexer;
 
-/** Scans the tokens that no regular rule describes. Each action runs after its rule has matched the start of the token. */
+/** Scans the tokens that no regular rule describes, and those with arbitrary characters, because the generated lexer caches transitions only for ASCII. Each action runs after its rule has matched the start of the token. */
 abstract class LexerActions extends Lexer {
     private static final String STANDARD_OPERATOR_CHARACTERS = "+-*/<>=";
     private static final String OPERATOR_CHARACTERS = STANDARD_OPERATOR_CHARACTERS + "~!@#%^&|`?";
 
     LexerActions(CharStream input) {
         super(input);
+    }
+
+    final void skipLineComment() {
+        consumeWhile(character -> character != '\n' && character != '\r');
+        skip();
+    }
+
+    final void scanIdentifier() {
+        consumeWhile(character ->
+                character > Ascii.MAX || character == '_' || character == '$' || Character.isLetterOrDigit(character));
+        setType(SqlLexer.IDENTIFIER);
+    }
+
+    /** Scans a string or quoted identifier, in which a doubled quote is a quote. After the prefix E, a backslash escapes any character. */
+    final void scanQuoted() {
+        int quote = _input.LA(-1);
+        boolean hasEscapes = _input.index() - _tokenStartCharIndex > 1;
+        while (_input.LA(1) != quote || _input.LA(2) == quote) {
+            boolean isPair = _input.LA(1) == quote || (hasEscapes && _input.LA(1) == '\\');
+            if (_input.LA(isPair ? 2 : 1) == IntStream.EOF) {
+                throw createError(quote == '"' ? "unterminated quoted identifier" : "unterminated quoted string");
+            }
+            _input.seek(_input.index() + (isPair ? 2 : 1));
+        }
+        _input.consume();
+    }
+
+    private void consumeWhile(IntPredicate isPart) {
+        while (_input.LA(1) != IntStream.EOF && isPart.test(_input.LA(1))) {
+            _input.consume();
+        }
     }
 
     /** Skips a comment, which may contain nested comments. */

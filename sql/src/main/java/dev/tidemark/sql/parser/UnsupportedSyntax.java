@@ -41,7 +41,7 @@ final class UnsupportedSyntax {
             new Feature("@PARTITION (BY|OF)", "declarative partitioning"),
             new Feature("@INHERITS", "table inheritance"),
             new Feature("[(,] @LIKE", "CREATE TABLE with LIKE"),
-            new Feature("@INCLUDE \\(", "an index with INCLUDE"),
+            new Feature("@INCLUDE \\(", "a constraint with INCLUDE"),
             new Feature("@WITH \\(|WITH @\\(|@TABLESPACE", "a storage parameter"),
             new Feature("@COLLATE", "a column collation"),
             new Feature("WITH @?NO @?DATA", "WITH NO DATA"),
@@ -77,16 +77,9 @@ final class UnsupportedSyntax {
                     .withPosition(Tokens.getPosition(failure))
                     .toException();
         }
-        String problem = switch (failure.getType()) {
-            case SqlLexer.NUMBER_WITH_SUFFIX -> "trailing junk after numeric literal";
-            case SqlLexer.UNEXPECTED ->
-                switch (failure.getText()) {
-                    case "'" -> "unterminated quoted string";
-                    case "\"" -> "unterminated quoted identifier";
-                    default -> "syntax error";
-                };
-            default -> "syntax error";
-        };
+        String problem = failure.getType() == SqlLexer.NUMBER_WITH_SUFFIX
+                ? "trailing junk after numeric literal"
+                : "syntax error";
         return Tokens.createSyntaxError(problem, failure);
     }
 

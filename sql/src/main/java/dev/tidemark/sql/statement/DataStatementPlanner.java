@@ -8,7 +8,6 @@ import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.BoundWrite;
 import dev.tidemark.sql.binder.RelationNames;
-import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.copy.CopyOptions;
@@ -120,12 +119,9 @@ final class DataStatementPlanner {
                 List<ExpressionNode> arguments = call.arguments();
                 changes.add(new Action.SettingChange(
                         bindScalar(arguments.get(0), SqlType.TEXT, "set_config"),
-                        bindScalar(arguments.get(1), SqlType.TEXT, "set_config"),
+                        addSettingNames(binder.bindRepeatableText(arguments.get(1), "set_config")),
                         bindScalar(arguments.get(2), SqlType.BOOLEAN, "set_config")));
-                if (Expressions.isVolatile(
-                        binder.bindDefault(arguments.get(1), ColumnDefinition.of("set_config", SqlType.TEXT)))) {
-                    throw SqlException.createUnsupported("a volatile function in set_config");
-                }
+
                 items.add(new QueryNode.SingleColumn(
                         new ExpressionNode.Cast(arguments.get(1), SqlType.TEXT),
                         Objects.requireNonNullElse(column.alias(), "set_config")));

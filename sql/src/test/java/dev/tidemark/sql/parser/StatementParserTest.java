@@ -109,7 +109,7 @@ class StatementParserTest {
             CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED)    | generated column
             CREATE TABLE t (a int) PARTITION BY RANGE (a)            | partitioning
             CREATE TEMP TABLE t (a int)                              | TEMP TABLE
-            CREATE UNIQUE INDEX ON t (a) WHERE a > 0                 | partial index
+            CREATE UNIQUE INDEX ON t (a) WHERE a > 0                 | unique partial
             CREATE INDEX ON t (lower(a))                             | expression
             ALTER TABLE t DROP COLUMN a                              | DROP COLUMN
             ALTER TABLE t ALTER a TYPE text                          | TYPE

@@ -1,0 +1,45 @@
+package dev.tidemark.systemtests.sql;
+
+import com.google.common.io.Resources;
+import dev.tidemark.systemtests.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares with PostgreSQL the syntax, name resolution, DDL and errors that random statements do not reach. */
+class ScriptedStatementTest {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = TestCluster.start(3);
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest(name = "{0}, simple queries: {1}")
+    @CsvSource({"definitions.sql, false", "queries.sql, false", "queries.sql, true"})
+    void agreesWithPostgres(String scriptName, boolean usesSimpleQueries) throws IOException, SQLException {
+        SoftAssertions differences = new SoftAssertions();
+        try (DatabasePair databases = new DatabasePair(cluster, usesSimpleQueries)) {
+            for (String text :
+                    Resources.readLines(Resources.getResource(getClass(), scriptName), StandardCharsets.UTF_8)) {
+                boolean isOrdered = text.matches(".* ORDER BY [^)]*");
+                StatementOutcome expected = StatementOutcome.execute(databases.getPostgres(), text, isOrdered);
+                StatementOutcome actual = StatementOutcome.execute(databases.getTidemark(), text, isOrdered);
+                if (!actual.agreesWith(expected)) {
+                    differences.fail("%s%nexpected %s%nbut was %s", text, expected, actual);
+                }
+            }
+        }
+        differences.assertAll();
+    }
+}
