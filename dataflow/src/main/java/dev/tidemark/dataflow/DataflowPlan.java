@@ -4,6 +4,7 @@ import dev.tidemark.dataflow.operator.Execution;
 import dev.tidemark.dataflow.operator.Node;
 import dev.tidemark.dataflow.operator.NodeCompiler;
 import dev.tidemark.dataflow.operator.PlanAnalysis;
+import dev.tidemark.dataflow.operator.PlanRewrites;
 import dev.tidemark.dataflow.operator.RunningDataflow;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
@@ -34,7 +35,7 @@ public final class DataflowPlan {
     }
 
     public static DataflowPlan compile(Plan plan, Catalog catalog) {
-        return new DataflowPlan(plan, catalog);
+        return new DataflowPlan(PlanRewrites.replaceOrdinals(plan, catalog), catalog);
     }
 
     public Dataflow start(Environment environment, Mode mode) {

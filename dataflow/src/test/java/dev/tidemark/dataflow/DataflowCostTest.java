@@ -219,7 +219,7 @@ class DataflowCostTest {
 
     @Test
     void ordinalsAreUniqueAndRetractedWithTheirRows() {
-        Plan plan = new Plan.Ordinal(new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2))), null);
+        Plan plan = new Plan.Ordinal(new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2))), 1);
         try (Dataflow dataflow =
                 DataflowPlan.compile(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE)) {
             Map<Row, Long> rows = addUpdates(new HashMap<>(), dataflow.hydrate(0));
@@ -231,6 +231,27 @@ class DataflowCostTest {
             assertThat(rows.keySet().stream().map(row -> row.get(1)).distinct()).hasSize(ROW_COUNT);
             assertThat(rows.keySet()).filteredOn(row -> row.getLong(0) == 99).hasSize(100);
         }
+    }
+
+    @Test
+    void rowIdentitiesFromAnIntegerKeyKeepAPlanLinear() {
+        Plan plan = new Plan.Ordinal(new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2))), null);
+
+        assertThat(DataflowPlan.compile(plan, TestPlans.CATALOG).isLinear()).isTrue();
+        assertThat(TestPlans.queryRows(plan, database)).hasSize(ROW_COUNT);
+    }
+
+    @Test
+    void groupsPastTheMemoryLimitSpill() {
+        database.setLimits(new DataflowLimits(pool, MEMORY_LIMIT_BYTES, 1000, 1000, 8, 1, 1 << 19));
+        Plan plan = new Plan.Aggregate(
+                createScan(INDEXED), List.of(createColumn(1)), List.of(createCall("sum", createColumn(0))));
+
+        assertThat(TestPlans.queryRows(plan, database)).hasSize(ROW_COUNT / 2).allSatisfy((row, count) -> {
+            assertThat(row.getLong(1)).isEqualTo(4 * row.getLong(0) + 1);
+            assertThat(count).isOne();
+        });
+        assertThat(pool.getUsedBytes()).isZero();
     }
 
     @Test

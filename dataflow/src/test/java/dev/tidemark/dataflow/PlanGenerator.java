@@ -50,7 +50,7 @@ final class PlanGenerator {
                         random.nextInt(12),
                         random.nextInt(3),
                         random.nextInt(20),
-                        1);
+                        200 + random.nextInt(1000));
     }
 
     /** Commits up to {@code maxWriteCount} writes, skipping those whose old or new row {@code isProtected}. */

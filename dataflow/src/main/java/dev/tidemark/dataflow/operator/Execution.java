@@ -100,6 +100,10 @@ public final class Execution implements AutoCloseable {
         return Cursors.mapUpdates(input, environment.getCancellation(), mapper);
     }
 
+    long getReservedBytes() {
+        return reservedBytes;
+    }
+
     /** Accounts for {@code byteCount} more bytes, or fewer if it is negative, and throws 53200 past a limit. */
     void reserve(long byteCount) {
         reservedBytes += byteCount;

@@ -143,7 +143,9 @@ public final class NodeCompiler {
         boolean indexed = !indexedColumns.isEmpty();
         List<Integer> keyColumns = indexed ? indexedColumns : analysis.findKeyColumns(plan, joinColumns, false);
         return new JoinInput(
-                compile(plan, keyColumns, constant),
+                keyColumns.isEmpty() && !PlanAnalysis.isConstant(plan)
+                        ? compileCounted(plan)
+                        : compile(plan, keyColumns, constant),
                 keyColumns.stream().map(joinColumns::indexOf).toList(),
                 indexed,
                 indexed && analysis.isResumable(plan),
@@ -157,8 +159,8 @@ public final class NodeCompiler {
             List<Expression> columns = new ArrayList<>(layout.keys());
             columns.add(new Expression.Constant(1L, SqlType.INT8));
             columns.addAll(layout.sums());
-            Node rows = keyColumns.isEmpty() && aggregate.input() instanceof Plan.Join join && isCountable(join)
-                    ? compileCountedJoin(join)
+            Node rows = keyColumns.isEmpty() && !PlanAnalysis.isConstant(aggregate)
+                    ? compileCounted(aggregate.input())
                     : compiledInput.get();
             return new ReduceNode(
                     new ProjectNode(rows, columns, input.outputs().size()),
@@ -184,34 +186,34 @@ public final class NodeCompiler {
                 true);
     }
 
-    /** Returns whether {@code join} is driven by a few columns of a whole table, whose values may well repeat. */
-    private boolean isCountable(Plan.Join join) {
-        if (join.kind() == Plan.JoinKind.FULL || join.left() instanceof Plan.Join left && !isCountable(left)) {
-            return false;
+    /**
+     * Compiles {@code plan} for loading all rows, and lets the replicas merge equal rows of the scan that drives its joins.
+     * Each row then crosses the network and the joins once, with its count as the diff.
+     */
+    private Node compileCounted(Plan plan) {
+        if (plan instanceof Plan.Join join && join.kind() != Plan.JoinKind.FULL && !PlanAnalysis.isConstant(join)) {
+            return compileJoinOver(join, false).apply(compileCounted(join.left()));
         }
-        LinearPlan left = LinearPlan.collapse(join.left());
-        List<Integer> columns =
-                left.outputs().stream().map(Expressions::findColumn).toList();
-        return join.left() instanceof Plan.Join
-                || (left.source() instanceof Plan.Scan scan
-                        && !(scan.access() instanceof AccessPath.Equal)
-                        && !columns.contains(-1)
-                        && !columns.containsAll(catalog.getTable(scan.tableId()).primaryKey())
-                        && left.conjuncts().stream().noneMatch(LinearPlan::canFail));
+        LinearPlan rows = LinearPlan.collapse(plan);
+        if (!mayRepeatRows(rows)) {
+            return compile(plan);
+        }
+        Node counted = ScanNode.createForAccumulation(
+                createAccess((Plan.Scan) rows.getFilteredSource(), List.of()),
+                new Accumulation(rows.getFilter(), rows.outputs(), List.of()),
+                0);
+        return new RepeatRowsNode(counted, rows.outputs().size(), rows.outputs().size());
     }
 
-    /** Lets the replicas merge equal rows of the driving scan, so that the joins see each once, with its count as the diff. */
-    private Node compileCountedJoin(Plan.Join join) {
-        if (join.left() instanceof Plan.Join left) {
-            return compileJoinOver(join, false).apply(compileCountedJoin(left));
-        }
-        LinearPlan left = LinearPlan.collapse(join.left());
-        Node counted = ScanNode.createForAccumulation(
-                createAccess((Plan.Scan) left.getFilteredSource(), List.of()),
-                new Accumulation(left.getFilter(), left.outputs(), List.of()),
-                0);
-        int width = left.outputs().size();
-        return compileJoinOver(join, false).apply(new RepeatRowsNode(counted, width, width));
+    /** Returns whether {@code rows} are some columns, without the primary key, of a large selection that cannot fail. */
+    private boolean mayRepeatRows(LinearPlan rows) {
+        List<Integer> columns =
+                rows.outputs().stream().map(Expressions::findColumn).toList();
+        return rows.source() instanceof Plan.Scan scan
+                && !(scan.access() instanceof AccessPath.Equal)
+                && !columns.contains(-1)
+                && !columns.containsAll(catalog.getTable(scan.tableId()).primaryKey())
+                && rows.conjuncts().stream().noneMatch(LinearPlan::canFail);
     }
 
     /** Such a scan reads few rows, and reading them unreduced lets the sequencer re-evaluate the statement. */

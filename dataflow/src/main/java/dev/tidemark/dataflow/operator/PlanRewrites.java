@@ -1,8 +1,11 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.view.LinearPlan;
 import java.util.ArrayList;
@@ -11,7 +14,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites of single plan nodes into equivalent plans that the operators execute better, or at all. */
-final class PlanRewrites {
+public final class PlanRewrites {
     private PlanRewrites() {}
 
     /** A full join is the left join plus the right rows without a match. */
@@ -68,5 +71,31 @@ final class PlanRewrites {
         return new Plan.Project(
                 new Plan.TopK(input.getFilteredSource(), groupColumns, order, topK.limit(), topK.offset()),
                 input.outputs());
+    }
+
+    /**
+     * Replaces each counter over the rows of a table with an integer primary key by that key, which is just as unique.
+     * The plan then needs no state for it, and stays linear.
+     */
+    public static Plan replaceOrdinals(Plan plan, Catalog catalog) {
+        if (!Plans.containsNode(plan, Plan.Ordinal.class::isInstance)) {
+            return plan;
+        }
+        Plan rewritten = Plans.mapInputs(plan, input -> replaceOrdinals(input, catalog));
+        if (!(rewritten instanceof Plan.Ordinal ordinal) || ordinal.sequenceId() != null) {
+            return rewritten;
+        }
+        LinearPlan input = LinearPlan.collapse(ordinal.input());
+        List<Integer> key = input.source() instanceof Plan.Scan scan
+                ? catalog.getTable(scan.tableId()).primaryKey()
+                : List.of();
+        if (key.size() != 1
+                || !List.of(SqlType.INT4, SqlType.INT8)
+                        .contains(input.source().types().get(key.getFirst()))) {
+            return rewritten;
+        }
+        List<Expression> outputs = new ArrayList<>(input.outputs());
+        outputs.add(new Expression.Column(key.getFirst(), SqlType.INT8));
+        return new Plan.Project(input.getFilteredSource(), outputs);
     }
 }

@@ -56,7 +56,7 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
         }
 
         @Override
-        AggregateGroup createGroup(Row firstRow, Execution memory) {
+        AggregateGroup createGroup(Row firstRow) {
             return new AggregateGroup(shape, firstRow.slice(0, layout.groupWidth()));
         }
 

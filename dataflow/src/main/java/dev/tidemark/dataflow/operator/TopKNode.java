@@ -102,7 +102,7 @@ record TopKNode(
         }
 
         @Override
-        Group createGroup(Row firstRow, Execution memory) {
+        Group createGroup(Row firstRow) {
             return new Group(comparator);
         }
 

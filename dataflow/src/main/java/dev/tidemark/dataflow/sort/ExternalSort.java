@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts one stream of updates: in memory if it fits one run, and otherwise by merging runs from a temporary file. */
-public final class ExternalSort {
+public final class ExternalSort implements AutoCloseable {
     /** Memory is taken from the pool in steps of this size, and a smaller sort takes none. */
     private static final long RESERVATION_STEP_BYTES = 1 << 18;
 
@@ -33,7 +33,7 @@ public final class ExternalSort {
         this.limits = limits;
     }
 
-    /** Returns the sorted updates. Closing the cursor frees the memory and the file. */
+    /** Returns the sorted updates of {@code input} and those added before. Closing the cursor closes this sort. */
     public UpdateCursor sort(UpdateCursor input) {
         UpdateCursor output = Cursors.defer(input, () -> {
             input.drain(this::add);
@@ -42,10 +42,10 @@ public final class ExternalSort {
             return Cursors.fromIterator(Iterators.transform(
                     Iterators.mergeSorted(spilledRuns, Comparator.naturalOrder()), SortEntry::toUpdate));
         });
-        return Cursors.withCloseAction(output, this::releaseResources);
+        return Cursors.withCloseAction(output, this::close);
     }
 
-    private void add(Update update) {
+    public void add(Update update) {
         SortEntry entry = SortEntry.create(update, order, scratch);
         run.add(entry);
         runBytes += entry.estimateBytes();
@@ -63,7 +63,9 @@ public final class ExternalSort {
         }
     }
 
-    private void releaseResources() {
+    /** Frees the memory and the file. */
+    @Override
+    public void close() {
         limits.memoryPool().release(reservedBytes);
         reservedBytes = 0;
         if (spillFile != null) {

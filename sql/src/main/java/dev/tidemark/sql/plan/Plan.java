@@ -110,7 +110,7 @@ public sealed interface Plan {
 
     /**
      * Appends a bigint that is unique for each occurrence of a row and is retracted with it. It is the next value of the
-     * sequence {@code sequenceId}, or else of a counter that starts at 1. Row ids, identities and random values use it.
+     * sequence {@code sequenceId}, or else arbitrary; over a constant input it counts from 1. Row ids, identities and random values use it.
      */
     record Ordinal(Plan input, @Nullable Integer sequenceId) implements Plan {
         @Override
