@@ -2,6 +2,7 @@ package dev.tidemark.gateway;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.gateway.admission.Admission;
+import dev.tidemark.gateway.admission.CarrierWatchdog;
 import dev.tidemark.gateway.auth.ScramVerifier;
 import dev.tidemark.gateway.auth.UserDirectory;
 import dev.tidemark.gateway.coordinator.Coordinator;
@@ -56,6 +57,7 @@ public final class Gateway implements AutoCloseable {
     private final ExecutorService sessionThreads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("session-", 1).factory());
     private final Channel listener;
+    private final CarrierWatchdog carrierWatchdog;
     private final ViewMaintenance viewMaintenance;
 
     private Gateway(InetSocketAddress listenAddress, GatewayServices services, MeterRegistry meters) {
@@ -71,6 +73,7 @@ public final class Gateway implements AutoCloseable {
                     binding.cause()));
         }
         this.listener = binding.channel();
+        this.carrierWatchdog = new CarrierWatchdog(meters);
         this.viewMaintenance = ViewMaintenance.start(services.coordinator(), meters);
     }
 
@@ -154,6 +157,7 @@ public final class Gateway implements AutoCloseable {
                 LOGGER.warn("some sessions did not end within {} of their cancellation", TERMINATION_TIMEOUT);
             }
         }
+        carrierWatchdog.close();
         releaseThreads();
     }
 

@@ -7,9 +7,12 @@ import dev.tidemark.gateway.admission.Admission;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BackPressureTest extends GatewayFixture {
@@ -66,6 +69,41 @@ class BackPressureTest extends GatewayFixture {
                         .equals("1"));
         coordinator.unblocked.complete(true);
         assertThat(delayed.readUntilReady()).isEqualTo("C(UPDATE 1) Z(I)");
+    }
+
+    @Test
+    void timesOutStatementThatWaitsForAdmission() {
+        Gateway small = startSmallGateway(600_000);
+        WireClient blocked = connectTo(small)
+                .addMessage('Q', formatUpdate(FakeCoordinator.BLOCKING_KEY))
+                .send();
+        waitUntil(() -> coordinator.blockedCount.get() == 1);
+        WireClient waiting = connectTo(small);
+        assertThat(waiting.runQuery("SET statement_timeout = 100;" + formatUpdate(1)))
+                .isEqualTo("C(SET) E(57014) Z(I)");
+        coordinator.unblocked.complete(true);
+        blocked.readUntilReady();
+        assertThat(waiting.runQuery(formatUpdate(2))).isEqualTo("C(UPDATE 1) Z(I)");
+    }
+
+    @Test
+    void servesSessionsWhileComputationsOccupyEveryCarrier() throws InterruptedException {
+        AtomicBoolean stopped = new AtomicBoolean();
+        List<Thread> computations = Stream.generate(() -> Thread.startVirtualThread(() -> {
+                    while (!stopped.get()) {
+                        Thread.onSpinWait();
+                    }
+                }))
+                .limit(Runtime.getRuntime().availableProcessors() + 2L)
+                .toList();
+        try {
+            assertThat(connect().runQuery(formatUpdate(1))).isEqualTo("C(UPDATE 1) Z(I)");
+        } finally {
+            stopped.set(true);
+        }
+        for (Thread computation : computations) {
+            computation.join();
+        }
     }
 
     @Test

@@ -80,6 +80,18 @@ class SplitModeTest extends GatewayFixture {
     }
 
     @Test
+    void skipsBeginAndQueryThatFollowFailedStatement() {
+        assertThat(client.runPipeline(formatInsert(FAILING_KEY), "BEGIN")).isEqualTo("E(22012) Z(I)");
+        assertThat(client.addStatements(formatUpdate(FAILING_KEY))
+                        .addMessage('Q', formatUpdate(1))
+                        .sync())
+                .isEqualTo("1 2 E(22012) Z(I)");
+        assertThat(client.queryRow("SELECT state FROM pg_stat_activity WHERE pid = pg_backend_pid()"))
+                .isEqualTo("active");
+        assertThat(coordinator.commits).isEmpty();
+    }
+
+    @Test
     void undoesParseAndCloseThatFollowFailedStatement() {
         client.addParse("kept", "SELECT 1").sync();
         client.addStatements(formatUpdate(FAILING_KEY))

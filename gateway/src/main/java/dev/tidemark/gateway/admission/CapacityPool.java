@@ -1,12 +1,15 @@
 package dev.tidemark.gateway.admission;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -16,18 +19,22 @@ public final class CapacityPool {
     private final int capacity;
     private final long maxWaitMillis;
     private final Semaphore permits;
+    private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private final Counter refusals;
+
+    /** {@code granted} completes with true if the units were taken for the waiter, and with false if it gave up. */
+    private record Waiter(int count, CompletableFuture<Boolean> granted) {}
 
     public CapacityPool(String resourceName, int capacity, long maxWaitMillis, MeterRegistry meters) {
         this.resourceName = resourceName;
         this.capacity = capacity;
         this.maxWaitMillis = maxWaitMillis;
-        this.permits = new Semaphore(capacity, true);
+        this.permits = new Semaphore(capacity);
         this.refusals = meters.counter("tidemark.gateway.admission.refusals", "resource", resourceName);
         Gauge.builder("tidemark.gateway.admission.used", permits, free -> capacity - free.availablePermits())
                 .tag("resource", resourceName)
                 .register(meters);
-        Gauge.builder("tidemark.gateway.admission.waiting", permits, Semaphore::getQueueLength)
+        Gauge.builder("tidemark.gateway.admission.waiting", waiters, Queue::size)
                 .tag("resource", resourceName)
                 .register(meters);
     }
@@ -37,13 +44,13 @@ public final class CapacityPool {
     }
 
     /** Blocks until {@code count} units are free, or throws 53000 after the maximum wait. */
-    public void acquire(int count) {
+    public void acquire(int count, Cancellation cancellation) {
         if (count > capacity) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the request needs %d %s, but the gateway's limit is %d".formatted(count, resourceName, capacity));
         }
-        if (!Uninterruptibles.tryAcquireUninterruptibly(permits, count, maxWaitMillis, TimeUnit.MILLISECONDS)) {
+        if (!(waiters.isEmpty() && permits.tryAcquire(count)) && !waitForUnits(count, cancellation)) {
             refusals.increment();
             throw SqlError.of(
                             SqlState.INSUFFICIENT_RESOURCES,
@@ -56,5 +63,41 @@ public final class CapacityPool {
 
     public void release(int count) {
         permits.release(count);
+        if (!waiters.isEmpty()) {
+            grantUnits();
+        }
+    }
+
+    private boolean waitForUnits(int count, Cancellation cancellation) {
+        CompletableFuture<Boolean> granted =
+                new CompletableFuture<Boolean>().completeOnTimeout(false, maxWaitMillis, TimeUnit.MILLISECONDS);
+        waiters.add(new Waiter(count, granted));
+        grantUnits();
+        try {
+            return cancellation.await(granted);
+        } catch (SqlException e) {
+            granted.complete(false);
+            if (granted.join()) {
+                permits.release(count);
+            }
+            throw e;
+        } finally {
+            // A waiter that gives up may have been in front of smaller requests.
+            grantUnits();
+        }
+    }
+
+    private synchronized void grantUnits() {
+        for (Waiter first = waiters.peek(); first != null; first = waiters.peek()) {
+            if (!first.granted().isDone()) {
+                if (!permits.tryAcquire(first.count())) {
+                    return;
+                }
+                if (!first.granted().complete(true)) {
+                    permits.release(first.count());
+                }
+            }
+            waiters.remove();
+        }
     }
 }

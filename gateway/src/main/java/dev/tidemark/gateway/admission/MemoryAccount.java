@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.admission;
 
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 
@@ -31,7 +32,7 @@ public final class MemoryAccount {
                         "the session's messages, queued statements, prepared statements and portals exceed its limit of %d bytes"
                                 .formatted((long) pool.getCapacity() / 2 * BLOCK_BYTES));
             }
-            pool.acquire(requiredBlockCount - blockCount);
+            pool.acquire(requiredBlockCount - blockCount, new Cancellation());
             blockCount = requiredBlockCount;
         }
         usedBytes += bytes;

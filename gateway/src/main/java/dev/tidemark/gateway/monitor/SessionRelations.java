@@ -27,6 +27,11 @@ final class SessionRelations {
                 "session_id text, node_id int4, user_name text, started_at timestamptz, phase text, attempts int4,"
                         + " rows_scanned int8, updates_caught_up int8, reservations int4, staged_chunks int8, statement text",
                 request -> listSessions(request, true, SessionRelations::formatStatement));
+        relations.defineObject(new SystemObject.View(
+                "pg_catalog",
+                "pg_stat_activity",
+                "SELECT 'tidemark'::text AS datname, pid, user_name AS usename, application_name, connected_at AS backend_start,"
+                        + " replace(state, '_', ' ') AS state, last_statement AS query FROM tidemark.sessions"));
         defineInterrupt(relations, "cancel_statement", false);
         defineInterrupt(relations, "terminate_session", true);
         relations.defineRelation(

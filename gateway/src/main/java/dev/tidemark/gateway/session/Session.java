@@ -85,9 +85,18 @@ final class Session implements AutoCloseable {
     }
 
     private FrontendMessage readMessage() {
-        if (!inPipeline || reader.hasMessage()) {
+        if (!inPipeline) {
             return reader.readMessage(interruptCheck);
         }
+        FrontendMessage message = reader.hasMessage() ? reader.readMessage(interruptCheck) : awaitRestOfPipeline();
+        if (message instanceof FrontendMessage.Query) {
+            // If an earlier Execute fails, this Query is skipped like any other message before Sync.
+            machine.answerQueue();
+        }
+        return message;
+    }
+
+    private FrontendMessage awaitRestOfPipeline() {
         machine.commitReadDependentWrites();
         activity.stopTimer();
         FrontendMessage message = reader.readMessage(interruptCheck);

@@ -74,6 +74,7 @@ final class StatementExecutor {
 
     /** Runs or resumes {@code portal}. {@code maxRowCount} limits the rows that are sent, never those that are written. */
     void executePortal(Portal portal, int maxRowCount, Position position) {
+        resources.activity().getCancellation().throwIfCancelled();
         preparer.checkAllowed(portal.getPlan().parsed());
         resources.activity().startStatementTimer(settings.getValues().statementTimeoutMillis());
         if (portal.getState() == Portal.State.NEW) {
@@ -211,7 +212,7 @@ final class StatementExecutor {
                 evaluateTimestamp(subscribe.asOf(), context),
                 evaluateTimestamp(subscribe.upTo(), context));
         CapacityPool streams = resources.admission().streams();
-        streams.acquire(1);
+        streams.acquire(1, resources.activity().getCancellation());
         try {
             Subscription rows = Subscription.open(
                     resources.coordinator(), resources.activity().getCancellation(), request);

@@ -145,7 +145,7 @@ final class OpenTransaction {
         SessionActivity activity = resources.activity();
 
         activity.setPhase(Phase.WAITING_FOR_ADMISSION, null);
-        pool.acquire(1);
+        pool.acquire(1, getCancellation());
         try {
             getCancellation().throwIfCancelled();
             activity.setPhase(phase, transaction);
