@@ -22,7 +22,7 @@ plannable: with? (queryTail (AS OF asOf=operand)? | insert | update | delete);
 
 withOptions: WITH '(' option (',' option)* ')';
 option: name=label '='? (optionValue | '(' identifier (',' identifier)* ')' | star='*')?;
-optionValue: STRING | '-'? (INTEGER | DECIMAL) | identifier | TRUE | FALSE | ON;
+optionValue: STRING | '-'? (INTEGER | DECIMAL) | identifier | TRUE | FALSE | ON | BINARY;
 legacyCopyOption: flag=(BINARY | CSV | HEADER) | name=(DELIMITER | NULL | QUOTE | ESCAPE | ENCODING) AS? STRING;
 
 insert

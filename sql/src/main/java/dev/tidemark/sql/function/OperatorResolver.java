@@ -168,6 +168,11 @@ public final class OperatorResolver {
 
     private static SqlType getComparisonType(ComparisonOperator operator, SqlType left, SqlType right) {
         SqlType common = CommonTypes.findCommonType(List.of(left, right));
+        if (common == null
+                && CommonTypes.isImplicit(left, SqlType.TEXT)
+                && CommonTypes.isImplicit(right, SqlType.TEXT)) {
+            return SqlType.TEXT;
+        }
         if (common == null || common.kind() == TypeKind.JSON) {
             throw createError(
                     COMPARISONS.inverse().getOrDefault(operator, "="),
