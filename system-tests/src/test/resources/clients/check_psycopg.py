@@ -62,6 +62,9 @@ class PsycopgTest(unittest.TestCase):
             inspector = sqlalchemy.inspect(connection)
             self.assertTrue(inspector.has_table("items"))
             self.assertIn("items", inspector.get_table_names())
+            reflected = sqlalchemy.Table("items", sqlalchemy.MetaData(), autoload_with=connection)
+            self.assertEqual([(column.name, str(column.type)) for column in reflected.columns], [("id", "BIGINT"), ("name", "TEXT"), ("details", "JSONB")])
+            self.assertEqual(reflected.primary_key.columns.keys(), ["id"])
 
 
 if __name__ == "__main__":

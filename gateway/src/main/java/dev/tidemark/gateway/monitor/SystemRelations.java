@@ -58,7 +58,7 @@ public final class SystemRelations {
         new OutcomeRelations(coordinator).defineRelations(relations);
         new SessionRelations(directory).defineRelations(relations);
         new ClusterRelations(coordinator, leader, users).defineRelations(relations);
-        for (CatalogTable table : PgCatalog.createTables()) {
+        for (CatalogTable table : PgCatalog.createTables(relations.getObjects())) {
             relations.defineRelation(
                     table.definition(),
                     request -> table.reader()

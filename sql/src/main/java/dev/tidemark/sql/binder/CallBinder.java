@@ -38,7 +38,10 @@ final class CallBinder {
     Expression bindCall(ExpressionNode.Call call) {
         String name = call.name().name();
         boolean isBuiltIn = isBuiltIn(call.name());
-        if (isBuiltIn && Functions.isAggregate(name)) {
+        if (isBuiltIn && CallRewrites.rewriteCall(call) instanceof ExpressionNode rewritten) {
+return binder.bind(rewritten);
+}
+if (isBuiltIn && Functions.isAggregate(name)) {
             return bindAggregate(call);
         }
         if (GROUPING_KEYWORDS.contains(name)) {

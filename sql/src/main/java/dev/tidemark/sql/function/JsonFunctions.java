@@ -20,9 +20,12 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The operators and functions on {@code jsonb}. */
+/** The operators and functions on {@code jsonb} and {@code json}. */
 final class JsonFunctions {
-    private JsonFunctions() {}
+    /** A function on {@code json} shares the body of its {@code jsonb} counterpart, so its result has the canonical text too. */
+private static final List<String> TYPES = List.of("jsonb", "json");
+
+private JsonFunctions() {}
 
     static void defineAll(FunctionRegistry registry) {
         defineAccessors(
@@ -53,10 +56,11 @@ final class JsonFunctions {
         registry.define(
                 "?& jsonb_exists_all(jsonb,_text):bool",
                 (String text, Row keys) -> !testKeys(parseJson(text), keys).contains(false));
-        registry.define(
-                "jsonb_typeof(jsonb):text", (String text) -> parseJson(text).getTypeName());
-        registry.define("jsonb_array_length(jsonb):int4", (String text) ->
-                (long) getElements(text).size());
+        for (String type : TYPES) {
+registry.define("%1$s_typeof(%1$s):text".formatted(type), (String text) -> parseJson(text).getTypeName());
+registry.define("%1$s_array_length(%1$s):int4".formatted(type), (String text) -> (long) getElements(text).size());
+defineConstructors(registry, type);
+}
         registry.define("$jsonb_sort_key(jsonb):bytea", (String text) -> JsonOperations.createSortKey(parseJson(text)));
         registry.define(
                 "$jsonb_sort_key(_jsonb):_bytea",
@@ -65,24 +69,21 @@ final class JsonFunctions {
                                 element instanceof String text ? JsonOperations.createSortKey(parseJson(text)) : null)
                         .toArray()));
         defineModifiers(registry);
-        defineConstructors(registry);
     }
 
     /** Defines the operator {@code name}, and the one with an additional {@code >} that returns text. */
     private static <K> void defineAccessors(
             FunctionRegistry registry, String name, String keyType, BiFunction<Json, K, @Nullable Json> accessor) {
-        registry.define(
-                name + "(jsonb," + keyType + "):jsonb",
+        for (String type : TYPES) {
+registry.define(name + "(" + type + "," + keyType + "):" + type,
                 (String text, K key) ->
                         accessor.apply(parseJson(text), key) instanceof Json json ? formatJson(json) : null);
-        registry.define(
-                name + ">(jsonb," + keyType + "):text",
+        registry.define(name + ">(" + type + "," + keyType + "):text",
                 (String text, K key) -> accessor.apply(parseJson(text), key) instanceof Json json
-                        ? JsonText.formatUnquoted(json)
-                        : null);
-    }
+                        ? JsonText.formatUnquoted(json) : null);
+}}
 
-    private static void defineModifiers(FunctionRegistry registry) {
+private static void defineModifiers(FunctionRegistry registry) {
         registry.define(
                 "||(jsonb,jsonb):jsonb",
                 (String left, String right) ->
@@ -109,21 +110,25 @@ final class JsonFunctions {
                         arguments.getValue(1),
                         parseJson(arguments.getText(2)),
                         arguments.getOrDefault(3, true))));
-        registry.define(
-                "jsonb_strip_nulls(jsonb):jsonb",
+        registry.define("$jsonb_merge(_jsonb):jsonb", (Row objects) -> {
+Map<String, Json> members = Json.createMembers(Map.of());
+Arrays.stream(objects.getValues()).forEach(object -> members.putAll(getMembers(String.valueOf(object))));
+return formatJson(new Json.Mapping(members));
+});
+registry.define("jsonb_strip_nulls(jsonb):jsonb",
                 (String text) -> formatJson(JsonOperations.stripNulls(parseJson(text))));
     }
 
-    private static void defineConstructors(FunctionRegistry registry) {
-        registry.defineVariadic("to_jsonb(any,$zone):jsonb", arguments -> formatJson(convertArgument(arguments, 0)));
-        registry.defineConstant("jsonb_build_array():jsonb", "[]");
-        registry.defineConstant("jsonb_build_object():jsonb", "{}");
+    private static void defineConstructors(FunctionRegistry registry, String type) {
+        registry.defineVariadic("to_" + type + "(any,$zone):" + type, arguments -> formatJson(convertArgument(arguments, 0)));
+        registry.defineConstant(type + "_build_array():" + type, "[]");
+        registry.defineConstant(type + "_build_object():" + type, "{}");
         registry.defineNullable(
-                "jsonb_build_array(any...,$zone):jsonb",
+                type + "_build_array(any...,$zone):" + type,
                 arguments -> formatJson(new Json.Array(IntStream.range(0, arguments.getCount() - 1)
                         .mapToObj(index -> convertArgument(arguments, index))
                         .toList())));
-        registry.defineNullable("jsonb_build_object(any...,$zone):jsonb", JsonFunctions::buildObject);
+        registry.defineNullable(type + "_build_object(any...,$zone):" + type, JsonFunctions::buildObject);
     }
 
     static List<Json> getElements(String text) {

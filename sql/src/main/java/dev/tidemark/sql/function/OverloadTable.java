@@ -32,7 +32,11 @@ final class OverloadTable<T> {
         return signatures.get(name);
     }
 
-    T getImplementation(String identifier) {
+    Signature getSignature(String identifier) {
+return signatures.values().stream().filter(signature -> signature.identifier().equals(identifier)).findFirst().orElseThrow();
+}
+
+T getImplementation(String identifier) {
         T implementation = implementations.get(identifier);
         if (implementation == null) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + identifier + " does not exist");

@@ -1,5 +1,9 @@
 package dev.tidemark.sql.function;
 
+import dev.tidemark.sql.value.Texts;
+import java.util.Iterator;
+import com.google.common.collect.Iterators;
+import com.google.common.base.Splitter;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
@@ -23,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The set-returning functions. */
 public final class SetFunctions {
-    private static final OverloadTable<SetFunction> OVERLOADS = new OverloadTable<>();
+    private static final String ZIP_SEPARATOR = ";";
+private static final OverloadTable<SetFunction> OVERLOADS = new OverloadTable<>();
 
     static {
         for (String type : List.of("int4", "int8")) {
@@ -49,8 +54,8 @@ public final class SetFunctions {
             Row array = getValue(arguments, 0);
             return IntStream.range(0, array.getWidth()).mapToObj(index -> Row.of(array.get(index), index + 1L));
         });
-        define(
-                "string_to_table(text,text):text",
+        define("pg_get_keywords():word text", _ -> Texts.KEYWORDS.stream().sorted().map(Row::of));
+define("string_to_table(text,text):text",
                 arguments -> expandArray(ArrayFunctions.splitText(getValue(arguments, 0), getValue(arguments, 1))));
         define(
                 "regexp_split_to_table(text,text):text",
@@ -93,10 +98,26 @@ public final class SetFunctions {
 
     /** Returns the function for {@link ResolvedCall#function}. */
     public static SetFunction getFunction(String identifier) {
-        return identifier.equals(KeyConflicts.FUNCTION)
-                ? KeyConflicts::skipConflicts
-                : OVERLOADS.getImplementation(identifier);
-    }
+        if (!identifier.contains(ZIP_SEPARATOR)) {
+return identifier.equals(KeyConflicts.FUNCTION) ? KeyConflicts::skipConflicts : OVERLOADS.getImplementation(identifier);
+}
+List<String> identifiers = Splitter.on(ZIP_SEPARATOR).splitToList(identifier);
+List<Row> paddings = identifiers.stream().map(part -> Row.of(new Object[OVERLOADS.getSignature(part).results().size()])).toList();
+return arguments -> zipRows(IntStream.range(0, identifiers.size()).mapToObj(index -> getFunction(identifiers.get(index)).generateRows(getValue(arguments, index))).toList(), paddings);
+}
+
+/**
+ * Returns the identifier of the function that runs several side by side, as a select list does, and pads the shorter
+ * results with NULLs. It takes one record of arguments for each of {@code identifiers}.
+ */
+public static String zipIdentifiers(List<String> identifiers) {
+return String.join(ZIP_SEPARATOR, identifiers);
+}
+
+private static Iterator<Row> zipRows(List<Iterator<Row>> inputs, List<Row> paddings) {
+return Stream.generate(() -> inputs).takeWhile(_ -> inputs.stream().anyMatch(Iterator::hasNext))
+.map(_ -> IntStream.range(0, inputs.size()).mapToObj(index -> Iterators.getNext(inputs.get(index), paddings.get(index))).reduce(Row.EMPTY, Row::concat)).iterator();
+}
 
     static List<Signature> getSignatures(String name) {
         return OVERLOADS.getSignatures(name);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Implements {@code to_char} for timestamps. */
 final class TimestampTemplates {
     /** Quoted text, or a template pattern with its optional fill-mode prefix and ordinal suffix. Longer patterns come first. */
-    private static final Pattern TOKEN = Pattern.compile(
+    static final Pattern TOKEN = Pattern.compile(
             "\"([^\"]*)\"?|(?i)(FM)?(HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\\.M\\.|Y,YYY|I?Y{1,4}|BC|AD|MONTH|MON|MM|DAY|DY|I?DDD|DD|I?D|IW|I|WW|W|CC|J|Q|RM|TZH|TZM|TZ|OF|FX|TM)(TH)?");
 
     private static final int LONGEST_NAME_LENGTH = "September".length();

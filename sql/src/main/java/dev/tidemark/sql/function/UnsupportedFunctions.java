@@ -5,11 +5,11 @@ import java.util.Set;
 /** PostgreSQL functions that are missing here in whole or in part. A call gets "not supported" instead of "does not exist". */
 final class UnsupportedFunctions {
     private static final Set<String> NAMES = Set.of(
-            ("array_fill array_sort corr covar_pop covar_samp crc32 cume_dist current_time currval dense_rank first_value json_agg "
-                            + "json_build_array json_build_object json_object_agg jsonb_agg jsonb_insert jsonb_object_agg jsonb_path_exists jsonb_path_query jsonb_pretty lag last_value lastval "
-                            + "lead make_interval mode nextval normalize nth_value ntile percent_rank percentile_cont percentile_disc pg_advisory_lock pg_advisory_xact_lock pg_notify pg_sleep "
-                            + "pg_try_advisory_lock random_normal rank regexp_instr row_number row_to_json setseed setval stddev stddev_pop stddev_samp to_char to_date to_json to_number "
-                            + "to_timestamp to_tsquery to_tsvector txid_current var_pop var_samp variance bit_and bit_or bit_xor")
+            ("array_fill array_sort corr covar_pop covar_samp crc32 cume_dist current_time currval dense_rank first_value  "
+                            + " json_object_agg  jsonb_insert  jsonb_path_exists jsonb_path_query jsonb_pretty lag last_value lastval "
+                            + "lead  mode nextval normalize nth_value ntile percent_rank percentile_cont percentile_disc pg_advisory_lock pg_advisory_xact_lock pg_notify pg_sleep "
+                            + "pg_try_advisory_lock random_normal rank regexp_instr row_number row_to_json setseed setval stddev stddev_pop stddev_samp to_char  to_number "
+                            + "width_bucket  to_tsquery to_tsvector txid_current var_pop var_samp variance bit_and bit_or bit_xor")
                     .split(" "));
 
     private UnsupportedFunctions() {}

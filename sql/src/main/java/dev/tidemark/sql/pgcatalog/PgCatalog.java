@@ -23,8 +23,9 @@ public final class PgCatalog {
 
     private PgCatalog() {}
 
-    public static List<CatalogTable> createTables() {
-        return Stream.concat(RelationTables.createTables().stream(), ServerTables.createTables().stream())
+    /** {@code systemObjects} are the relations of other schemas, which {@code pg_class} lists too. */
+public static List<CatalogTable> createTables(List<SystemObject> systemObjects) {
+        return Stream.concat(RelationTables.createTables(systemObjects).stream(), ServerTables.createTables().stream())
                 .toList();
     }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.pgcatalog;
 
+import java.util.function.Function;
+import dev.tidemark.sql.catalog.SystemObject;
 import static dev.tidemark.sql.pgcatalog.CatalogTable.defineTable;
 import static dev.tidemark.sql.pgcatalog.CatalogTable.listValues;
 
@@ -27,7 +29,8 @@ final class RelationTables {
 
     private RelationTables() {}
 
-    static List<CatalogTable> createTables() {
+    static List<CatalogTable> createTables(List<SystemObject> systemObjects) {
+Function<Catalog, Stream<CatalogRelation>> listAll = catalog -> Stream.concat(CatalogRelation.listSystemRelations(systemObjects), CatalogRelation.listRelations(catalog));
         return List.of(
                 defineTable(
                         "pg_class",
@@ -37,27 +40,27 @@ final class RelationTables {
                         reltoastrelid oid=0, relisshared bool=f, relpersistence "char"=p, relhasrules bool=f, relhastriggers bool=f, relhassubclass bool=f,
                         relrowsecurity bool=f, relforcerowsecurity bool=f, relispopulated bool=t, relreplident "char"=d, relispartition bool=f,
                         relacl _text, reloptions _text, relpartbound text""",
-                        catalog -> UserRelation.listRelations(catalog).map(RelationTables::describeRelation)),
+                        catalog -> listAll.apply(catalog).map(RelationTables::describeRelation)),
                 defineTable(
                         "pg_attribute",
                         "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attndims int2, attnotnull bool, atthasdef bool, attidentity \"char\"",
                         """
                         attgenerated "char"=, attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attcollation oid=0, attstorage "char"=p,
                         attcompression "char"=, attstattarget int2, attacl _text, attoptions _text, attfdwoptions _text""",
-                        catalog -> describeColumns(catalog, RelationTables::describeAttribute)),
+                        catalog -> describeColumns(listAll.apply(catalog), RelationTables::describeAttribute)),
                 defineTable(
                         "pg_attrdef",
                         "adrelid oid, adnum int2, adbin text",
                         "",
-                        catalog -> describeColumns(catalog, RelationTables::describeDefault)
+                        catalog -> describeColumns(listAll.apply(catalog), RelationTables::describeDefault)
                                 .filter(values -> values[2] != null)),
                 defineTable(
                         "pg_index",
-                        "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool, indkey int2vector, indoption int2vector",
+                        "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool, indkey int2vector, indoption int2vector, indclass _oid",
                         """
                         indnullsnotdistinct bool=f, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool=t, indisready bool=t,
                         indislive bool=t, indisreplident bool=f, indexprs text, indpred text""",
-                        catalog -> UserRelation.listRelations(catalog)
+                        catalog -> CatalogRelation.listRelations(catalog)
                                 .flatMap(relation ->
                                         relation.indexes().stream().map(index -> describeIndex(relation, index)))),
                 defineTable(
@@ -90,7 +93,7 @@ final class RelationTables {
         }
     }
 
-    private static @Nullable Object[] describeRelation(UserRelation relation) {
+    private static @Nullable Object[] describeRelation(CatalogRelation relation) {
         long accessMethod = switch (relation.kind()) {
             case "v" -> 0;
             case "i" -> ServerTables.INDEX_ACCESS_METHOD;
@@ -98,8 +101,7 @@ final class RelationTables {
         };
         return listValues(
                 relation.oid(),
-                relation.name(),
-                ObjectIds.PUBLIC_SCHEMA,
+                relation.name(), relation.getSchemaOid(),
                 relation.kind(),
                 accessMethod,
                 relation.columns().size(),
@@ -107,14 +109,12 @@ final class RelationTables {
                 !relation.indexes().isEmpty());
     }
 
-    private static Stream<@Nullable Object[]> describeColumns(
-            Catalog catalog, BiFunction<UserRelation, Integer, @Nullable Object[]> describer) {
-        return UserRelation.listRelations(catalog)
-                .flatMap(relation -> IntStream.range(0, relation.columns().size())
+    private static Stream<@Nullable Object[]> describeColumns(Stream<CatalogRelation> relations, BiFunction<CatalogRelation, Integer, @Nullable Object[]> describer) {
+        return relations.flatMap(relation -> IntStream.range(0, relation.columns().size())
                         .mapToObj(index -> describer.apply(relation, index)));
     }
 
-    private static @Nullable Object[] describeAttribute(UserRelation relation, int index) {
+    private static @Nullable Object[] describeAttribute(CatalogRelation relation, int index) {
         ColumnDefinition column = relation.columns().get(index);
         SqlType type = column.type();
         String identity = column.sequenceId() == null ? "" : column.generatedAlways() ? "a" : "d";
@@ -131,14 +131,15 @@ final class RelationTables {
                 identity);
     }
 
-    private static @Nullable Object[] describeDefault(UserRelation relation, int index) {
+    private static @Nullable Object[] describeDefault(CatalogRelation relation, int index) {
         Expression value = relation.columns().get(index).defaultValue();
         return listValues(
                 relation.oid(), index + 1, value == null ? null : ExpressionPrinter.printExpression(value, _ -> "?"));
     }
 
-    private static @Nullable Object[] describeIndex(UserRelation relation, UserRelation.Index index) {
+    private static @Nullable Object[] describeIndex(CatalogRelation relation, CatalogRelation.Index index) {
         int width = index.columns().size();
+Row zeros = Row.of(Collections.nCopies(width, 0L).toArray());
         return listValues(
                 index.oid(),
                 relation.oid(),
@@ -147,13 +148,13 @@ final class RelationTables {
                 index.isUnique(),
                 index.isPrimary(),
                 relation.getKey(index),
-                Row.of(Collections.nCopies(width, 0L).toArray()));
+                zeros, zeros);
     }
 
     private static List<Constraint> listConstraints(Catalog catalog) {
         List<Constraint> constraints = new ArrayList<>();
-        for (UserRelation relation : UserRelation.listRelations(catalog).toList()) {
-            for (UserRelation.Index index : relation.indexes()) {
+        for (CatalogRelation relation : CatalogRelation.listRelations(catalog).toList()) {
+            for (CatalogRelation.Index index : relation.indexes()) {
                 if (index.isUnique()) {
                     constraints.add(new Constraint(
                             FIRST_CONSTRAINT_OID + constraints.size(),
@@ -166,7 +167,7 @@ final class RelationTables {
                             (index.isPrimary() ? "PRIMARY KEY " : "UNIQUE ") + index.formatColumns()));
                 }
             }
-            for (UserRelation.Check check : relation.checks()) {
+            for (CatalogRelation.Check check : relation.checks()) {
                 constraints.add(new Constraint(
                         FIRST_CONSTRAINT_OID + constraints.size(),
                         check.name(),
@@ -191,8 +192,8 @@ final class RelationTables {
         listConstraints(catalog)
                 .forEach(constraint ->
                         rows.add(listValues(constraint.oid, 0, constraint.definition, constraint.definition)));
-        for (UserRelation relation : UserRelation.listRelations(catalog).toList()) {
-            for (UserRelation.Index index : relation.indexes()) {
+        for (CatalogRelation relation : CatalogRelation.listRelations(catalog).toList()) {
+            for (CatalogRelation.Index index : relation.indexes()) {
                 String head = (index.isUnique() ? "CREATE UNIQUE INDEX " : "CREATE INDEX ")
                         + Texts.quoteIdentifier(index.name()) + " ON ";
                 String tail = Texts.quoteIdentifier(relation.name()) + " USING btree " + index.formatColumns();

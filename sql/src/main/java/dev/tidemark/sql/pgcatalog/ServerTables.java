@@ -37,6 +37,7 @@ final class ServerTables {
             pg_enum: oid oid, enumtypid oid, enumsortorder float4, enumlabel name
             pg_extension: oid oid, extname name, extnamespace oid, extversion text
             pg_inherits: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool
+            pg_opclass: oid oid, opcname name, opcdefault bool
             pg_partitioned_table: partrelid oid, partstrat "char"
             pg_policy: oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles _oid, polqual text, polwithcheck text
             pg_proc: oid oid, proname name, pronamespace oid, proowner oid, prokind "char", prorettype oid

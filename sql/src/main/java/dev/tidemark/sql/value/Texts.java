@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 public final class Texts {
     private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
     /** The keywords that cannot be used as a name in every position. */
-    private static final Set<String> KEYWORDS = Set.of(
+    public static final Set<String> KEYWORDS = Set.of(
             ("all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case cast char "
                             + "character check coalesce collate collation column concurrently constraint create cross current_catalog current_date current_role current_schema "
                             + "current_time current_timestamp current_user dec decimal default deferrable desc distinct do else end except exists extract false fetch float for "

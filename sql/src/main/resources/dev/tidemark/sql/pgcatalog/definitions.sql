@@ -13,8 +13,9 @@ CREATE FUNCTION pg_catalog.pg_get_viewdef(oid, bool) RETURN pg_catalog.pg_get_in
 CREATE FUNCTION pg_catalog.pg_get_userbyid(oid) RETURN (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1);
 CREATE FUNCTION pg_catalog.pg_encoding_to_char(int4) RETURN CASE WHEN $1 = 6 THEN 'UTF8' ELSE '' END::name;
 
--- Every object is in a schema of the search path, and every user may read it.
-CREATE FUNCTION pg_catalog.pg_table_is_visible(oid) RETURN $1 IS NOT NULL;
+-- Everything is in the search path but the relations of the schema tidemark, whose OIDs are below those of users' relations.
+CREATE FUNCTION pg_catalog.pg_table_is_visible(oid) RETURN $1 >= 16384;
+CREATE FUNCTION pg_catalog.pg_collation_is_visible(oid) RETURN $1 IS NOT NULL;
 CREATE FUNCTION pg_catalog.pg_type_is_visible(oid) RETURN $1 IS NOT NULL;
 CREATE FUNCTION pg_catalog.pg_function_is_visible(oid) RETURN $1 IS NOT NULL;
 
@@ -44,7 +45,7 @@ CREATE VIEW pg_catalog.pg_tables AS
 CREATE VIEW pg_catalog.pg_views AS
     SELECT 'public'::name AS schemaname, relname AS viewname, pg_catalog.pg_get_userbyid(relowner) AS viewowner,
         pg_catalog.pg_get_viewdef(oid) AS definition
-    FROM pg_catalog.pg_class WHERE relkind = 'v';
+    FROM pg_catalog.pg_class WHERE relkind = 'v' AND relnamespace = 2200;
 
 CREATE VIEW pg_catalog.pg_matviews AS
     SELECT 'public'::name AS schemaname, relname AS matviewname, pg_catalog.pg_get_userbyid(relowner) AS matviewowner, NULL::name AS tablespace,
@@ -64,7 +65,7 @@ CREATE VIEW information_schema.tables AS
     SELECT current_database() AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
         CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
         CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
-    FROM pg_catalog.pg_class WHERE relkind IN ('r', 'v');
+    FROM pg_catalog.pg_class WHERE relkind IN ('r', 'v') AND relnamespace = 2200;
 
 CREATE VIEW information_schema.views AS
     SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name, definition AS view_definition
@@ -86,7 +87,7 @@ CREATE VIEW information_schema.columns AS
         CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END AS identity_generation, 'NEVER' AS is_generated
     FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
         LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
-    WHERE c.relkind IN ('r', 'v');
+    WHERE c.relkind IN ('r', 'v') AND c.relnamespace = 2200;
 
 CREATE VIEW information_schema.table_constraints AS
     SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, k.conname AS constraint_name,

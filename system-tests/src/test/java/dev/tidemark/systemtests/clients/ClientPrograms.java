@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.clients;
 
+import java.nio.file.Files;
 import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.systemtests.postgres.PostgresServer;
@@ -9,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Runs client programs. Python and {@code node_modules} are expected in the prefix in which PostgreSQL is installed. */
+/** Runs client programs. {@code bin/test} installs Python and {@code node_modules} under PostgreSQL's prefix. */
 final class ClientPrograms {
     static final Path HOME = Path.of(System.getProperty("tidemark.home"));
 
@@ -26,16 +27,16 @@ final class ClientPrograms {
 
     /** Runs {@code program}, asserts that it succeeds, and returns its standard output. */
     static String runProgram(String program, Object... arguments) throws IOException, InterruptedException {
-        List<String> command =
-                new ArrayList<>(List.of(PostgresServer.findProgram(program).toString()));
+        Path prefix = PostgresServer.findProgram("initdb").getParent().getParent();
+Path python = prefix.resolve("python/bin/python3");
+Path executable = program.equals("python3") && Files.exists(python) ? python : PostgresServer.findProgram(program);
+List<String> command = new ArrayList<>(List.of(executable.toString()));
         Stream.of(arguments).map(String::valueOf).forEach(command::add);
         ProcessBuilder builder = new ProcessBuilder(command);
         builder.environment()
                 .put(
                         "NODE_PATH",
-                        PostgresServer.findProgram("psql")
-                                .getParent()
-                                .resolveSibling("node_modules")
+                        prefix.resolve("node_modules")
                                 .toString());
         builder.environment().put("PYTHONDONTWRITEBYTECODE", "1");
         return CommandResult.run(builder).getSuccessfulOutput();

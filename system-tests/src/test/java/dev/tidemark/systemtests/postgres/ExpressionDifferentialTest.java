@@ -46,6 +46,7 @@ class ExpressionDifferentialTest {
             num_nulls num_nonnulls : int4,text,bool
             || : text,text text,int4 bool,text text,timestamptz bytea,bytea jsonb,jsonb _int4,_int4 _int4,int4 int4,_int4 varchar,bpchar
             length octet_length md5 : text bytea
+            bit_length : text
             lower upper initcap reverse ascii quote_ident btrim ltrim rtrim : text
             chr : int4
             strpos starts_with btrim ltrim rtrim string_to_array : text,text
@@ -74,6 +75,7 @@ class ExpressionDifferentialTest {
             timezone : zone,timestamp zone,timestamptz
             date_bin : interval,timestamptz,timestamptz
             to_char : timestamp,template timestamptz,template
+            to_char : int2,digits int8,digits numeric,digits
             to_timestamp : float8 int4
             isfinite : date timestamptz
             make_date make_time make_interval : count,count,count
@@ -146,8 +148,19 @@ class ExpressionDifferentialTest {
     }
 
     @ParameterizedTest
-    @MethodSource("listTypes")
-    void castsAgree(String source) {
+@ValueSource(strings = {"YYYY-MM-DD", "YYYYMMDDHH24MISS", "FMDD/FMMM/YYYY HH:MI AM", "DD Mon YYYY HH24:MI:SS.MS", "Month DD, YYYY", "YYYY-MM-DD\"T\"HH24:MI:SS.US"})
+void templatesReadWhatTheyPrint(String template) {
+SampleValues samples = new SampleValues(template.hashCode());
+for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+Term timestamp = Term.createLiteral(samples.generateRandomText("timestamp")).castTo("timestamp");
+List<Term> arguments = List.of(Term.createCall("to_char", List.of(timestamp, Term.createLiteral(template))), Term.createLiteral(template));
+oracle.compareTerm(Term.createCall("to_timestamp", arguments));
+oracle.compareTerm(Term.createCall("to_date", arguments));
+}
+oracle.assertAgreement();
+}
+
+@ParameterizedTest @MethodSource("listTypes") void castsAgree(String source) {
         SampleValues samples = new SampleValues(source.hashCode());
         for (int trial = 0; trial < TRIAL_COUNT; trial++) {
             Term operand = generateTerm(samples, source);

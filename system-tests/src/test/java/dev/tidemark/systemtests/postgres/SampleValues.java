@@ -60,14 +60,15 @@ final class SampleValues {
                     "zone", "UTC|europe/berlin|Asia/Kolkata|America/Los_Angeles|EST|CET|UTC+3|-05:30|+2|Mars/Olympus"),
             Map.entry("like", "|%|_|a%|%b|%b%|a_c|_x|%a%b%|A%|\\%|a\\b%|%_%_|ä%"),
             Map.entry("regex", "|a|^a|b$|.|,|a*|(a)(b)?|[a-c]+|\\s+|\\d+|\\w+|(l+)o|[[:upper:]]|a{2}|a.*?b|(|\\yb\\y"),
-            Map.entry("flags", "|g|i|gi|z"),
+            Map.entry("digits", "999|000|FM999|9,999.99|FM9G999D00|0999.9|FM990.99|FM999.99|999999999999.999"),
+Map.entry("flags", "|g|i|gi|z"),
             Map.entry("encoding", "hex|base64|escape|rot13"),
             Map.entry(
                     "template",
                     "YYYY-MM-DD HH24:MI:SS.US|FMDay, FMDD Mon YY HH12:MI am|Month DY DDD D ID IW WW W Q|YYYY-MM-DD\"T\"HH24:MI:SS.MSOF|TZH:TZM BC"));
     /** The sample kinds that are not types. All but {@code count} are text. */
     private static final Set<String> TEXT_KINDS =
-            Set.of("unit", "zone", "like", "regex", "flags", "encoding", "template");
+            Set.of("unit", "zone", "like", "regex", "flags", "encoding", "template", "digits");
 
     private final Random random;
 
@@ -104,7 +105,8 @@ final class SampleValues {
         return new String(codePoints, 0, start) + inserted + new String(codePoints, end, codePoints.length - end);
     }
 
-    private @Nullable String generateRandomText(String kind) {
+    /** Returns null for a kind that has only boundary cases. */
+@Nullable String generateRandomText(String kind) {
         return switch (kind) {
             case "int2" -> Long.toString(generateInteger(Short.SIZE));
             case "int4" -> Long.toString(generateInteger(Integer.SIZE));

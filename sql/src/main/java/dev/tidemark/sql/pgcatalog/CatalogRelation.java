@@ -1,5 +1,8 @@
 package dev.tidemark.sql.pgcatalog;
 
+import java.util.Optional;
+import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
@@ -18,13 +21,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A user's table, view or index as {@code pg_class} presents it.
+ * A table, view or index as {@code pg_class} presents it.
  *
  * @param kind {@code pg_class.relkind}
  * @param columns the visible columns; the attribute number of each is its index plus 1
  * @param indexes the indexes on this relation
  */
-record UserRelation(
+record CatalogRelation(
         long oid, String name, String kind, List<ColumnDefinition> columns, List<Index> indexes, List<Check> checks) {
     /** {@code columns} are columns of the indexed relation. */
     record Index(long oid, String name, List<ColumnDefinition> columns, boolean isUnique, boolean isPrimary) {
@@ -38,23 +41,33 @@ record UserRelation(
     record Check(String name, String predicateText) {}
 
     /** Returns the tables and views, each followed by its indexes. */
-    static Stream<UserRelation> listRelations(Catalog catalog) {
+    static Stream<CatalogRelation> listRelations(Catalog catalog) {
         return Stream.concat(
                         catalog.tables().values().stream()
                                 .filter(table -> table.kind() == TableKind.BASE)
-                                .map(UserRelation::describeTable),
-                        catalog.views().values().stream().map(UserRelation::describeView))
-                .sorted(Comparator.comparingLong(UserRelation::oid))
+                                .map(CatalogRelation::describeTable),
+                        catalog.views().values().stream().map(CatalogRelation::describeView))
+                .sorted(Comparator.comparingLong(CatalogRelation::oid))
                 .flatMap(relation -> Stream.concat(
-                        Stream.of(relation), relation.indexes.stream().map(UserRelation::describeIndex)));
+                        Stream.of(relation), relation.indexes.stream().map(CatalogRelation::describeIndex)));
     }
 
-    /** Returns the attribute numbers of the columns of {@code index}. */
+    /** Returns the relations of the schema {@code tidemark} as views, with OIDs below those of users' relations. */
+static Stream<CatalogRelation> listSystemRelations(List<SystemObject> objects) {
+return objects.stream().flatMap(object -> object instanceof SystemObject.Table table && table.schema().equals("tidemark") ? Stream.of(table) : Stream.of())
+.map(table -> new CatalogRelation(ObjectIds.TIDEMARK_SCHEMA + 1 + objects.indexOf(table), table.name(), "v", table.columns().stream().map(column -> ColumnDefinition.of(column.name(), column.type())).toList(), List.of(), List.of()));
+}
+
+long getSchemaOid() {
+return oid < SystemTables.FIRST_USER_ID ? ObjectIds.TIDEMARK_SCHEMA : ObjectIds.PUBLIC_SCHEMA;
+}
+
+/** Returns the attribute numbers of the columns of {@code index}. */
     Row getKey(Index index) {
         return CatalogTable.createRow(index.columns.stream().map(column -> columns.indexOf(column) + 1));
     }
 
-    private static UserRelation describeTable(TableDefinition table) {
+    private static CatalogRelation describeTable(TableDefinition table) {
         List<ColumnDefinition> columns = table.columns();
         List<Index> indexes = new ArrayList<>();
         if (ObjectIds.hasDeclaredPrimaryKey(table)) {
@@ -66,11 +79,7 @@ record UserRelation(
                     true));
         }
         for (TableDefinition.Index index : table.indexes()) {
-            indexes.add(convertIndex(
-                    index,
-                    columns,
-                    table.uniqueConstraints().stream()
-                            .anyMatch(constraint -> constraint.name().equals(index.name()))));
+            indexes.add(convertIndex(index, columns, table.uniqueConstraints()));
         }
         List<Check> checks = table.checks().stream()
                 .map(check -> new Check(
@@ -80,7 +89,7 @@ record UserRelation(
                                 column -> Texts.quoteIdentifier(
                                         columns.get(column).name()))))
                 .toList();
-        return new UserRelation(
+        return new CatalogRelation(
                 table.id(),
                 table.name(),
                 "r",
@@ -89,33 +98,32 @@ record UserRelation(
                 checks);
     }
 
-    private static UserRelation describeView(ViewDefinition view) {
+    private static CatalogRelation describeView(ViewDefinition view) {
         List<SqlType> types = view.plan().types();
         List<ColumnDefinition> columns = IntStream.range(0, view.columnNames().size())
                 .mapToObj(index -> ColumnDefinition.of(view.columnNames().get(index), types.get(index)))
                 .toList();
-        return new UserRelation(
+        return new CatalogRelation(
                 view.id(),
                 view.name(),
                 view.materialized() ? "m" : "v",
                 columns,
                 view.indexes().stream()
-                        .map(index -> convertIndex(index, columns, false))
+                        .map(index -> convertIndex(index, columns, List.of()))
                         .toList(),
                 List.of());
     }
 
-    private static Index convertIndex(TableDefinition.Index index, List<ColumnDefinition> columns, boolean isUnique) {
+    private static Index convertIndex(TableDefinition.Index index, List<ColumnDefinition> columns, List<TableDefinition.UniqueConstraint> constraints) {
+Optional<TableDefinition.UniqueConstraint> constraint = constraints.stream().filter(candidate -> candidate.name().equals(index.name())).findFirst();
         return new Index(
                 index.id(),
                 index.name(),
-                index.columns().stream().map(columns::get).toList(),
-                isUnique,
-                false);
+                index.columns().stream().map(columns::get).toList(), constraint.isPresent(), constraint.filter(TableDefinition.UniqueConstraint::primary).isPresent());
     }
 
-    private static UserRelation describeIndex(Index index) {
-        return new UserRelation(
+    private static CatalogRelation describeIndex(Index index) {
+        return new CatalogRelation(
                 index.oid,
                 index.name,
                 "i",

@@ -1,0 +1,63 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QualifiedName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+/** Expresses the JSON aggregates by {@code array_agg}, and named arguments by positional ones. */
+final class CallRewrites {
+    private static final List<String> INTERVAL_PARAMETERS = List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+
+    private CallRewrites() {}
+
+    /** Returns the equivalent of a call of a built-in function, or null if it needs no rewriting. */
+    static @Nullable ExpressionNode rewriteCall(ExpressionNode.Call call) {
+        if (call.arguments().stream().anyMatch(argument -> getArgumentName(argument) != null)) {
+            return orderNamedArguments(call);
+        }
+        return switch (call.name().name()) {
+            case "jsonb_agg" -> createCall(call, "to_jsonb", collectValues(call, call.arguments()));
+            case "json_agg" -> createCall(call, "to_json", collectValues(call, call.arguments()));
+            case "jsonb_object_agg" -> createCall(call, "$jsonb_merge", collectValues(call, List.of(ExpressionNode.Call.of("jsonb_build_object", call.arguments(), call.name().position()))));
+            default -> null;
+        };
+    }
+
+    private static ExpressionNode createCall(ExpressionNode.Call original, String name, ExpressionNode argument) {
+        return ExpressionNode.Call.of(name, List.of(argument), original.name().position());
+    }
+
+    private static ExpressionNode collectValues(ExpressionNode.Call call, List<ExpressionNode> arguments) {
+        return new ExpressionNode.Call(new QualifiedName(QualifiedName.CATALOG_SCHEMA, "array_agg", call.name().position()), arguments, call.star(), call.distinct(), call.order(), call.filter());
+    }
+
+    private static ExpressionNode orderNamedArguments(ExpressionNode.Call call) {
+        if (!call.name().name().equals("make_interval")) {
+            throw SqlException.createUnsupported("a named argument of " + call.name());
+        }
+        Map<Integer, ExpressionNode> valuesByIndex = new HashMap<>();
+        for (ExpressionNode argument : call.arguments()) {
+            String name = getArgumentName(argument);
+            int index = name == null ? valuesByIndex.size() : INTERVAL_PARAMETERS.indexOf(name);
+            if (index < 0 || index >= INTERVAL_PARAMETERS.size()) {
+                throw new SqlException(SqlState.UNDEFINED_FUNCTION, "the parameters of make_interval are " + String.join(", ", INTERVAL_PARAMETERS));
+            }
+            if (valuesByIndex.put(index, name == null ? argument : ((ExpressionNode.Binary) argument).right()) != null) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, "argument name \"" + INTERVAL_PARAMETERS.get(index) + "\" used more than once");
+            }
+        }
+        ExpressionNode zero = new ExpressionNode.Literal(0L, SqlType.INT4);
+        return ExpressionNode.Call.of("make_interval", IntStream.range(0, INTERVAL_PARAMETERS.size()).mapToObj(index -> valuesByIndex.getOrDefault(index, zero)).toList(), call.name().position());
+    }
+
+    /** The grammar reads {@code name => value} as a binary operator. */
+    private static @Nullable String getArgumentName(ExpressionNode argument) {
+        return argument instanceof ExpressionNode.Binary binary && binary.operator().equals("=>") && binary.left() instanceof ExpressionNode.ColumnReference column ? column.name() : null;
+    }
+}
