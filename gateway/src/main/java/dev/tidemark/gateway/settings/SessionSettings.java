@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.settings;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.sql.expression.Intrinsics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of one session, as they change with its transactions. For the session's thread only. */
 public final class SessionSettings {
-    /** The name that stands for every setting in a plan's list of the settings that it reads. */
-    private static final String ALL_SETTINGS = "*";
-
     private final Layer defaults;
     private Layer committed;
     private Layer session;
@@ -89,7 +87,7 @@ public final class SessionSettings {
         if (keys.isEmpty()) {
             return Map.of();
         }
-        if (keys.contains(ALL_SETTINGS)) {
+        if (keys.contains(Intrinsics.ALL_SETTINGS)) {
             return listValues();
         }
         Map<String, String> values = new TreeMap<>();

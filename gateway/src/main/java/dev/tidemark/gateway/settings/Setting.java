@@ -58,6 +58,7 @@ public enum Setting {
             "on",
             SettingParsers.createFixedList("on", "on", "off", "local", "remote_write", "remote_apply")),
     /** asyncpg turns it off around its type introspection. */
+    DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", null),
     JIT("jit", "off", SettingParsers::parseBoolean),
 
     SERVER_VERSION("server_version", "18.0", null),

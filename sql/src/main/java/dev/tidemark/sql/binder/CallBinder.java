@@ -39,9 +39,9 @@ final class CallBinder {
         String name = call.name().name();
         boolean isBuiltIn = isBuiltIn(call.name());
         if (isBuiltIn && CallRewrites.rewriteCall(call) instanceof ExpressionNode rewritten) {
-return binder.bind(rewritten);
-}
-if (isBuiltIn && Functions.isAggregate(name)) {
+            return binder.bind(rewritten);
+        }
+        if (isBuiltIn && Functions.isAggregate(name)) {
             return bindAggregate(call);
         }
         if (GROUPING_KEYWORDS.contains(name)) {

@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /** Expresses the JSON aggregates by {@code array_agg}, and named arguments by positional ones. */
 final class CallRewrites {
-    private static final List<String> INTERVAL_PARAMETERS = List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+    private static final List<String> INTERVAL_PARAMETERS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
 
     private CallRewrites() {}
 
@@ -24,7 +26,16 @@ final class CallRewrites {
         return switch (call.name().name()) {
             case "jsonb_agg" -> createCall(call, "to_jsonb", collectValues(call, call.arguments()));
             case "json_agg" -> createCall(call, "to_json", collectValues(call, call.arguments()));
-            case "jsonb_object_agg" -> createCall(call, "$jsonb_merge", collectValues(call, List.of(ExpressionNode.Call.of("jsonb_build_object", call.arguments(), call.name().position()))));
+            case "jsonb_object_agg" ->
+                createCall(
+                        call,
+                        "$jsonb_merge",
+                        collectValues(
+                                call,
+                                List.of(ExpressionNode.Call.of(
+                                        "jsonb_build_object",
+                                        call.arguments(),
+                                        call.name().position()))));
             default -> null;
         };
     }
@@ -34,7 +45,14 @@ final class CallRewrites {
     }
 
     private static ExpressionNode collectValues(ExpressionNode.Call call, List<ExpressionNode> arguments) {
-        return new ExpressionNode.Call(new QualifiedName(QualifiedName.CATALOG_SCHEMA, "array_agg", call.name().position()), arguments, call.star(), call.distinct(), call.order(), call.filter());
+        return new ExpressionNode.Call(
+                new QualifiedName(
+                        QualifiedName.CATALOG_SCHEMA, "array_agg", call.name().position()),
+                arguments,
+                call.star(),
+                call.distinct(),
+                call.order(),
+                call.filter());
     }
 
     private static ExpressionNode orderNamedArguments(ExpressionNode.Call call) {
@@ -46,18 +64,32 @@ final class CallRewrites {
             String name = getArgumentName(argument);
             int index = name == null ? valuesByIndex.size() : INTERVAL_PARAMETERS.indexOf(name);
             if (index < 0 || index >= INTERVAL_PARAMETERS.size()) {
-                throw new SqlException(SqlState.UNDEFINED_FUNCTION, "the parameters of make_interval are " + String.join(", ", INTERVAL_PARAMETERS));
+                throw new SqlException(
+                        SqlState.UNDEFINED_FUNCTION,
+                        "the parameters of make_interval are " + String.join(", ", INTERVAL_PARAMETERS));
             }
-            if (valuesByIndex.put(index, name == null ? argument : ((ExpressionNode.Binary) argument).right()) != null) {
-                throw new SqlException(SqlState.SYNTAX_ERROR, "argument name \"" + INTERVAL_PARAMETERS.get(index) + "\" used more than once");
+            if (valuesByIndex.put(index, name == null ? argument : ((ExpressionNode.Binary) argument).right())
+                    != null) {
+                throw new SqlException(
+                        SqlState.SYNTAX_ERROR,
+                        "argument name \"" + INTERVAL_PARAMETERS.get(index) + "\" used more than once");
             }
         }
         ExpressionNode zero = new ExpressionNode.Literal(0L, SqlType.INT4);
-        return ExpressionNode.Call.of("make_interval", IntStream.range(0, INTERVAL_PARAMETERS.size()).mapToObj(index -> valuesByIndex.getOrDefault(index, zero)).toList(), call.name().position());
+        return ExpressionNode.Call.of(
+                "make_interval",
+                IntStream.range(0, INTERVAL_PARAMETERS.size())
+                        .mapToObj(index -> valuesByIndex.getOrDefault(index, zero))
+                        .toList(),
+                call.name().position());
     }
 
     /** The grammar reads {@code name => value} as a binary operator. */
     private static @Nullable String getArgumentName(ExpressionNode argument) {
-        return argument instanceof ExpressionNode.Binary binary && binary.operator().equals("=>") && binary.left() instanceof ExpressionNode.ColumnReference column ? column.name() : null;
+        return argument instanceof ExpressionNode.Binary binary
+                        && binary.operator().equals("=>")
+                        && binary.left() instanceof ExpressionNode.ColumnReference column
+                ? column.name()
+                : null;
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.sql.function.SetFunctions;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.ComparisonOperator;
@@ -9,6 +8,7 @@ import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.SetFunctions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Decorrelator;
 import dev.tidemark.sql.logical.Predicates;
@@ -116,20 +116,29 @@ final class DeferredColumns {
     /** Returns {@code input} with every deferred set-returning function, whether or not it is read, because it changes the row count. */
     Relation attachSetFunctions(Relation input) {
         List<Relation.FlatMap> calls = producersById.values().stream()
-.filter(producer -> producer.kind() == Kind.OPERATOR && producer.relation() instanceof Relation.FlatMap)
-.map(producer -> (Relation.FlatMap) producer.relation())
-.distinct()
-.toList();
-List<Column> columns = calls.stream().flatMap(call -> call.columns().stream()).toList();
-if (calls.size() > 1) {
-List<Expression> arguments = calls.stream().<Expression>map(call -> new Expression.Tuple(call.arguments(), SqlType.RECORD)).toList();
-if (ColumnSets.collectIds(arguments).intersects(ColumnSets.collectIds(columns))) {
-throw SqlException.createUnsupported("a set-returning function in the arguments of another");
-}
-addOperator(new Relation.FlatMap(Relation.UNIT, SetFunctions.zipIdentifiers(calls.stream().map(Relation.FlatMap::function).toList()), arguments, false, columns));
-}
-return attachColumns(input, columns);
-}
+                .filter(producer -> producer.kind() == Kind.OPERATOR && producer.relation() instanceof Relation.FlatMap)
+                .map(producer -> (Relation.FlatMap) producer.relation())
+                .distinct()
+                .toList();
+        List<Column> columns =
+                calls.stream().flatMap(call -> call.columns().stream()).toList();
+        if (calls.size() > 1) {
+            List<Expression> arguments = calls.stream()
+                    .<Expression>map(call -> new Expression.Tuple(call.arguments(), SqlType.RECORD))
+                    .toList();
+            if (ColumnSets.collectIds(arguments).intersects(ColumnSets.collectIds(columns))) {
+                throw SqlException.createUnsupported("a set-returning function in the arguments of another");
+            }
+            addOperator(new Relation.FlatMap(
+                    Relation.UNIT,
+                    SetFunctions.zipIdentifiers(
+                            calls.stream().map(Relation.FlatMap::function).toList()),
+                    arguments,
+                    false,
+                    columns));
+        }
+        return attachColumns(input, columns);
+    }
 
     /** Returns the rows of {@code input} that satisfy {@code predicate}. A conjunct that tests only for existence becomes a semi or anti join. */
     Relation applyFilter(Relation input, Expression predicate) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that the compiler implements itself. Only they read the statement context, so all other functions are pure. */
 public final class Intrinsics {
+    /** Stands for every setting in the result of {@link Expressions#collectSettings}. */
+    public static final String ALL_SETTINGS = "*";
+
     static final String RELABEL = "$relabel";
     private static final String START_TIME = "$start_time";
     private static final String SEED = "$seed";
@@ -35,8 +38,12 @@ public final class Intrinsics {
 
     /** Returns the value of the setting {@code name}, or NULL if the context has none. */
     public static Expression createSetting(String name) {
-        return new Expression.Call(
-                SETTING, List.of(new Expression.Constant(name.toLowerCase(Locale.ROOT), SqlType.TEXT)), SqlType.TEXT);
+        return createSetting(new Expression.Constant(name, SqlType.TEXT));
+    }
+
+    /** Returns the value of the setting whose name is the value of {@code name}, which must read no column. */
+    public static Expression createSetting(Expression name) {
+        return new Expression.Call(SETTING, List.of(name), SqlType.TEXT);
     }
 
     /** Returns the hidden key of the row with the bigint {@code ordinal}. Keys of later statements sort later. */
@@ -72,9 +79,12 @@ public final class Intrinsics {
     }
 
     static @Nullable String getSettingName(Expression node) {
-        return node instanceof Expression.Call call && call.function().equals(SETTING)
-                ? (String) ((Expression.Constant) call.arguments().getFirst()).value()
-                : null;
+        if (!(node instanceof Expression.Call call && call.function().equals(SETTING))) {
+            return null;
+        }
+        return call.arguments().getFirst() instanceof Expression.Constant(String name, SqlType _)
+                ? name.toLowerCase(Locale.ROOT)
+                : ALL_SETTINGS;
     }
 
     /** Returns null if {@code call} is not an intrinsic. */
@@ -83,12 +93,10 @@ public final class Intrinsics {
             case RELABEL -> arguments[0];
             case START_TIME -> (_, context) -> context.startMicros();
             case SEED -> (_, context) -> context.seed();
-            case SETTING -> {
-                String name = Objects.requireNonNull(getSettingName(call));
-                yield name.equals(TIME_ZONE_SETTING)
-                        ? (_, context) -> context.settings().getOrDefault(name, "UTC")
-                        : (_, context) -> context.settings().get(name);
-            }
+            case SETTING ->
+                (row, context) -> arguments[0].evaluate(row, context) instanceof String name
+                        ? findSetting(name.toLowerCase(Locale.ROOT), context)
+                        : null;
             case ENTROPY -> compileEntropy(arguments);
             case ROW_ID ->
                 (row, context) -> {
@@ -100,6 +108,11 @@ public final class Intrinsics {
                 };
             default -> null;
         };
+    }
+
+    private static @Nullable String findSetting(String name, StatementContext context) {
+        String value = context.settings().get(name);
+        return value == null && name.equals(TIME_ZONE_SETTING) ? "UTC" : value;
     }
 
     private static Evaluator compileEntropy(Evaluator[] arguments) {

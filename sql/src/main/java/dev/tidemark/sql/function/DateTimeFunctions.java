@@ -175,9 +175,16 @@ final class DateTimeFunctions {
                             arguments.getOrDefault(2, 0L) * 7 + arguments.getOrDefault(3, 0L),
                             micros);
                 });
-        registry.define("to_date(text,text):date", (String text, String template) -> DateTimes.toDate(TemplateParser.parseTimestamp(text, template)));
-registry.defineVariadic("to_timestamp(text,text,$zone):timestamptz", arguments -> DateTimes.toInstant(TemplateParser.parseTimestamp(arguments.getText(0), arguments.getText(1)), arguments.getZone()));
-registry.define("to_timestamp(float8):timestamptz",
+        registry.define(
+                "to_date(text,text):date",
+                (String text, String template) -> DateTimes.toDate(TemplateParser.parseTimestamp(text, template)));
+        registry.defineVariadic(
+                "to_timestamp(text,text,$zone):timestamptz",
+                arguments -> DateTimes.toInstant(
+                        TemplateParser.parseTimestamp(arguments.getText(0), arguments.getText(1)),
+                        arguments.getZone()));
+        registry.define(
+                "to_timestamp(float8):timestamptz",
                 (Double seconds) -> seconds.isInfinite() ? seconds.longValue() : convertEpochSeconds(seconds));
     }
 

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** The operators and functions on {@code jsonb} and {@code json}. */
 final class JsonFunctions {
     /** A function on {@code json} shares the body of its {@code jsonb} counterpart, so its result has the canonical text too. */
-private static final List<String> TYPES = List.of("jsonb", "json");
+    private static final List<String> TYPES = List.of("jsonb", "json");
 
-private JsonFunctions() {}
+    private JsonFunctions() {}
 
     static void defineAll(FunctionRegistry registry) {
         defineAccessors(
@@ -57,10 +57,13 @@ private JsonFunctions() {}
                 "?& jsonb_exists_all(jsonb,_text):bool",
                 (String text, Row keys) -> !testKeys(parseJson(text), keys).contains(false));
         for (String type : TYPES) {
-registry.define("%1$s_typeof(%1$s):text".formatted(type), (String text) -> parseJson(text).getTypeName());
-registry.define("%1$s_array_length(%1$s):int4".formatted(type), (String text) -> (long) getElements(text).size());
-defineConstructors(registry, type);
-}
+            registry.define(
+                    "%1$s_typeof(%1$s):text".formatted(type),
+                    (String text) -> parseJson(text).getTypeName());
+            registry.define("%1$s_array_length(%1$s):int4".formatted(type), (String text) ->
+                    (long) getElements(text).size());
+            defineConstructors(registry, type);
+        }
         registry.define("$jsonb_sort_key(jsonb):bytea", (String text) -> JsonOperations.createSortKey(parseJson(text)));
         registry.define(
                 "$jsonb_sort_key(_jsonb):_bytea",
@@ -75,15 +78,19 @@ defineConstructors(registry, type);
     private static <K> void defineAccessors(
             FunctionRegistry registry, String name, String keyType, BiFunction<Json, K, @Nullable Json> accessor) {
         for (String type : TYPES) {
-registry.define(name + "(" + type + "," + keyType + "):" + type,
-                (String text, K key) ->
-                        accessor.apply(parseJson(text), key) instanceof Json json ? formatJson(json) : null);
-        registry.define(name + ">(" + type + "," + keyType + "):text",
-                (String text, K key) -> accessor.apply(parseJson(text), key) instanceof Json json
-                        ? JsonText.formatUnquoted(json) : null);
-}}
+            registry.define(
+                    name + "(" + type + "," + keyType + "):" + type,
+                    (String text, K key) ->
+                            accessor.apply(parseJson(text), key) instanceof Json json ? formatJson(json) : null);
+            registry.define(
+                    name + ">(" + type + "," + keyType + "):text",
+                    (String text, K key) -> accessor.apply(parseJson(text), key) instanceof Json json
+                            ? JsonText.formatUnquoted(json)
+                            : null);
+        }
+    }
 
-private static void defineModifiers(FunctionRegistry registry) {
+    private static void defineModifiers(FunctionRegistry registry) {
         registry.define(
                 "||(jsonb,jsonb):jsonb",
                 (String left, String right) ->
@@ -111,16 +118,18 @@ private static void defineModifiers(FunctionRegistry registry) {
                         parseJson(arguments.getText(2)),
                         arguments.getOrDefault(3, true))));
         registry.define("$jsonb_merge(_jsonb):jsonb", (Row objects) -> {
-Map<String, Json> members = Json.createMembers(Map.of());
-Arrays.stream(objects.getValues()).forEach(object -> members.putAll(getMembers(String.valueOf(object))));
-return formatJson(new Json.Mapping(members));
-});
-registry.define("jsonb_strip_nulls(jsonb):jsonb",
+            Map<String, Json> members = Json.createMembers(Map.of());
+            Arrays.stream(objects.getValues()).forEach(object -> members.putAll(getMembers(String.valueOf(object))));
+            return formatJson(new Json.Mapping(members));
+        });
+        registry.define(
+                "jsonb_strip_nulls(jsonb):jsonb",
                 (String text) -> formatJson(JsonOperations.stripNulls(parseJson(text))));
     }
 
     private static void defineConstructors(FunctionRegistry registry, String type) {
-        registry.defineVariadic("to_" + type + "(any,$zone):" + type, arguments -> formatJson(convertArgument(arguments, 0)));
+        registry.defineVariadic(
+                "to_" + type + "(any,$zone):" + type, arguments -> formatJson(convertArgument(arguments, 0)));
         registry.defineConstant(type + "_build_array():" + type, "[]");
         registry.defineConstant(type + "_build_object():" + type, "{}");
         registry.defineNullable(

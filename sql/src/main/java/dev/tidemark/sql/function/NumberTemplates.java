@@ -3,6 +3,7 @@ package dev.tidemark.sql.function;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.value.Numerics;
 import dev.tidemark.sql.value.ValueErrors;
@@ -11,7 +12,6 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import com.google.common.base.Strings;
 
 /** Implements {@code to_char} for numbers, with the patterns {@code FM}, {@code 9}, {@code 0} and the two separators. */
 final class NumberTemplates {
@@ -20,37 +20,47 @@ final class NumberTemplates {
     private NumberTemplates() {}
 
     static String formatNumber(BigDecimal value, String template) {
-return formatRounded(value, template, RoundingMode.HALF_UP);
-}
+        return formatRounded(value, template, RoundingMode.HALF_UP);
+    }
 
-/** Rounds the exact binary value, as {@code printf} does. */
-static String formatFloat(double value, String template) {
-if (!Double.isFinite(value)) {
-throw SqlException.createUnsupported("to_char of NaN or infinity");
-}
-return formatRounded(new BigDecimal(value), template, RoundingMode.HALF_EVEN);
-}
+    /** Rounds the exact binary value, as {@code printf} does. */
+    static String formatFloat(double value, String template) {
+        if (!Double.isFinite(value)) {
+            throw SqlException.createUnsupported("to_char of NaN or infinity");
+        }
+        return formatRounded(new BigDecimal(value), template, RoundingMode.HALF_EVEN);
+    }
 
-private static String formatRounded(BigDecimal value, String template, RoundingMode mode) {
-        Matcher matcher = TEMPLATE.matcher(Ascii.toUpperCase(template).replace('G', ',').replace('D', '.'));
+    private static String formatRounded(BigDecimal value, String template, RoundingMode mode) {
+        Matcher matcher =
+                TEMPLATE.matcher(Ascii.toUpperCase(template).replace('G', ',').replace('D', '.'));
         if (!matcher.matches()) {
-            throw SqlException.createUnsupported("the number template " + ValueErrors.quoteInput(template) + " in to_char");
+            throw SqlException.createUnsupported(
+                    "the number template " + ValueErrors.quoteInput(template) + " in to_char");
         }
         boolean isPadded = matcher.group(1) == null;
         String integerPattern = matcher.group(2);
         String fractionPattern = Strings.nullToEmpty(matcher.group(3));
         BigDecimal rounded = Numerics.round(value, fractionPattern.length(), mode);
         List<String> parts = Splitter.on('.').splitToList(rounded.abs().toPlainString());
-        boolean omitsZero = parts.getFirst().equals("0") && !fractionPattern.isEmpty() && (isPadded || rounded.signum() != 0 || fractionPattern.contains("0"));
+        boolean omitsZero = parts.getFirst().equals("0")
+                && !fractionPattern.isEmpty()
+                && (isPadded || rounded.signum() != 0 || fractionPattern.contains("0"));
         String integerDigits = omitsZero ? "" : parts.getFirst();
 
         String body;
         if (integerDigits.length() > CharMatcher.isNot(',').countIn(integerPattern)) {
-            body = CharMatcher.anyOf("90").replaceFrom(integerPattern + (fractionPattern.isEmpty() ? "" : "." + fractionPattern), '#');
+            body = CharMatcher.anyOf("90")
+                    .replaceFrom(integerPattern + (fractionPattern.isEmpty() ? "" : "." + fractionPattern), '#');
         } else if (fractionPattern.isEmpty()) {
             body = formatInteger(integerDigits, integerPattern);
         } else {
-            String fraction = isPadded ? parts.getLast() : Strings.padEnd(CharMatcher.is('0').trimTrailingFrom(parts.getLast()), fractionPattern.lastIndexOf('0') + 1, '0');
+            String fraction = isPadded
+                    ? parts.getLast()
+                    : Strings.padEnd(
+                            CharMatcher.is('0').trimTrailingFrom(parts.getLast()),
+                            fractionPattern.lastIndexOf('0') + 1,
+                            '0');
             body = formatInteger(integerDigits, integerPattern) + "." + fraction;
         }
         int width = 1 + integerPattern.length() + (fractionPattern.isEmpty() ? 0 : 1 + fractionPattern.length());
@@ -63,7 +73,8 @@ private static String formatRounded(BigDecimal value, String template, RoundingM
         int paddedStart = pattern.contains("0") ? pattern.indexOf('0') : pattern.length();
         int remainingCount = digits.length();
         for (int index = pattern.length() - 1; remainingCount > 0 || index >= paddedStart; index--) {
-            reversed.append(pattern.charAt(index) == ',' ? ',' : remainingCount > 0 ? digits.charAt(--remainingCount) : '0');
+            reversed.append(
+                    pattern.charAt(index) == ',' ? ',' : remainingCount > 0 ? digits.charAt(--remainingCount) : '0');
         }
         return reversed.reverse().toString();
     }

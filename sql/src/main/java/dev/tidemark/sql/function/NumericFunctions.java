@@ -1,12 +1,11 @@
 package dev.tidemark.sql.function;
 
-import dev.tidemark.core.TypeKind;
-import java.util.List;
 import ch.obermuhlner.math.big.BigDecimalMath;
 import dev.tidemark.sql.value.Numerics;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -48,11 +47,15 @@ final class NumericFunctions {
         defineUnary(registry, "ln", NumericFunctions::computeNaturalLogarithm);
         defineUnary(registry, "log log10", value -> computeLogarithm(BigDecimal.TEN, value));
         registry.define("to_char(numeric,text):text", NumberTemplates::formatNumber);
-registry.define("to_char(float8,text):text", (Double value, String template) -> NumberTemplates.formatFloat(value, template));
-for (String type : List.of("int4", "int8")) {
-registry.define("to_char(" + type + ",text):text", (Long value, String template) -> NumberTemplates.formatNumber(BigDecimal.valueOf(value), template));
-}
-registry.define("scale(numeric):int4", (BigDecimal value) -> (long) value.scale());
+        registry.define(
+                "to_char(float8,text):text",
+                (Double value, String template) -> NumberTemplates.formatFloat(value, template));
+        for (String type : List.of("int4", "int8")) {
+            registry.define(
+                    "to_char(" + type + ",text):text",
+                    (Long value, String template) -> NumberTemplates.formatNumber(BigDecimal.valueOf(value), template));
+        }
+        registry.define("scale(numeric):int4", (BigDecimal value) -> (long) value.scale());
         Map.of("round", RoundingMode.HALF_UP, "trunc", RoundingMode.DOWN).forEach((name, mode) -> {
             defineUnary(registry, name, value -> value.setScale(0, mode));
             registry.define(

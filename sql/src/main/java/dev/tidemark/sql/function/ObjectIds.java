@@ -13,9 +13,16 @@ import java.util.TreeMap;
 public final class ObjectIds {
     public static final long CATALOG_SCHEMA = 11;
     public static final long PUBLIC_SCHEMA = 2200;
-public static final long TIDEMARK_SCHEMA = 13_001;
+    public static final long TIDEMARK_SCHEMA = 13_001;
     public static final Map<Long, String> SCHEMA_NAMES = Map.of(
-            CATALOG_SCHEMA, "pg_catalog", PUBLIC_SCHEMA, "public", 13_000L, "information_schema", TIDEMARK_SCHEMA, "tidemark");
+            CATALOG_SCHEMA,
+            "pg_catalog",
+            PUBLIC_SCHEMA,
+            "public",
+            13_000L,
+            "information_schema",
+            TIDEMARK_SCHEMA,
+            "tidemark");
     /** The OID of {@code array_in}, by which drivers recognize array types. */
     public static final long ARRAY_INPUT_FUNCTION = 750;
 

@@ -33,10 +33,13 @@ final class OverloadTable<T> {
     }
 
     Signature getSignature(String identifier) {
-return signatures.values().stream().filter(signature -> signature.identifier().equals(identifier)).findFirst().orElseThrow();
-}
+        return signatures.values().stream()
+                .filter(signature -> signature.identifier().equals(identifier))
+                .findFirst()
+                .orElseThrow();
+    }
 
-T getImplementation(String identifier) {
+    T getImplementation(String identifier) {
         T implementation = implementations.get(identifier);
         if (implementation == null) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + identifier + " does not exist");

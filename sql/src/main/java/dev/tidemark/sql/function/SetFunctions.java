@@ -1,15 +1,14 @@
 package dev.tidemark.sql.function;
 
-import dev.tidemark.sql.value.Texts;
-import java.util.Iterator;
-import com.google.common.collect.Iterators;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.value.DateTimes;
 import dev.tidemark.sql.value.Intervals;
 import dev.tidemark.sql.value.JsonText;
+import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TimeZones;
 import dev.tidemark.sql.value.ValueErrors;
 import java.math.BigDecimal;
@@ -17,6 +16,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The set-returning functions. */
 public final class SetFunctions {
     private static final String ZIP_SEPARATOR = ";";
-private static final OverloadTable<SetFunction> OVERLOADS = new OverloadTable<>();
+    private static final OverloadTable<SetFunction> OVERLOADS = new OverloadTable<>();
 
     static {
         for (String type : List.of("int4", "int8")) {
@@ -54,8 +54,11 @@ private static final OverloadTable<SetFunction> OVERLOADS = new OverloadTable<>(
             Row array = getValue(arguments, 0);
             return IntStream.range(0, array.getWidth()).mapToObj(index -> Row.of(array.get(index), index + 1L));
         });
-        define("pg_get_keywords():word text", _ -> Texts.KEYWORDS.stream().sorted().map(Row::of));
-define("string_to_table(text,text):text",
+        define(
+                "pg_get_keywords():word text",
+                _ -> Texts.KEYWORDS.stream().sorted().map(Row::of));
+        define(
+                "string_to_table(text,text):text",
                 arguments -> expandArray(ArrayFunctions.splitText(getValue(arguments, 0), getValue(arguments, 1))));
         define(
                 "regexp_split_to_table(text,text):text",
@@ -99,25 +102,38 @@ define("string_to_table(text,text):text",
     /** Returns the function for {@link ResolvedCall#function}. */
     public static SetFunction getFunction(String identifier) {
         if (!identifier.contains(ZIP_SEPARATOR)) {
-return identifier.equals(KeyConflicts.FUNCTION) ? KeyConflicts::skipConflicts : OVERLOADS.getImplementation(identifier);
-}
-List<String> identifiers = Splitter.on(ZIP_SEPARATOR).splitToList(identifier);
-List<Row> paddings = identifiers.stream().map(part -> Row.of(new Object[OVERLOADS.getSignature(part).results().size()])).toList();
-return arguments -> zipRows(IntStream.range(0, identifiers.size()).mapToObj(index -> getFunction(identifiers.get(index)).generateRows(getValue(arguments, index))).toList(), paddings);
-}
+            return identifier.equals(KeyConflicts.FUNCTION)
+                    ? KeyConflicts::skipConflicts
+                    : OVERLOADS.getImplementation(identifier);
+        }
+        List<String> identifiers = Splitter.on(ZIP_SEPARATOR).splitToList(identifier);
+        List<Row> paddings = identifiers.stream()
+                .map(part ->
+                        Row.of(new Object[OVERLOADS.getSignature(part).results().size()]))
+                .toList();
+        return arguments -> zipRows(
+                IntStream.range(0, identifiers.size())
+                        .mapToObj(index -> getFunction(identifiers.get(index)).generateRows(getValue(arguments, index)))
+                        .toList(),
+                paddings);
+    }
 
-/**
- * Returns the identifier of the function that runs several side by side, as a select list does, and pads the shorter
- * results with NULLs. It takes one record of arguments for each of {@code identifiers}.
- */
-public static String zipIdentifiers(List<String> identifiers) {
-return String.join(ZIP_SEPARATOR, identifiers);
-}
+    /**
+     * Returns the identifier of the function that runs several side by side, as a select list does, and pads the shorter
+     * results with NULLs. It takes one record of arguments for each of {@code identifiers}.
+     */
+    public static String zipIdentifiers(List<String> identifiers) {
+        return String.join(ZIP_SEPARATOR, identifiers);
+    }
 
-private static Iterator<Row> zipRows(List<Iterator<Row>> inputs, List<Row> paddings) {
-return Stream.generate(() -> inputs).takeWhile(_ -> inputs.stream().anyMatch(Iterator::hasNext))
-.map(_ -> IntStream.range(0, inputs.size()).mapToObj(index -> Iterators.getNext(inputs.get(index), paddings.get(index))).reduce(Row.EMPTY, Row::concat)).iterator();
-}
+    private static Iterator<Row> zipRows(List<Iterator<Row>> inputs, List<Row> paddings) {
+        return Stream.generate(() -> inputs)
+                .takeWhile(_ -> inputs.stream().anyMatch(Iterator::hasNext))
+                .map(_ -> IntStream.range(0, inputs.size())
+                        .mapToObj(index -> Iterators.getNext(inputs.get(index), paddings.get(index)))
+                        .reduce(Row.EMPTY, Row::concat))
+                .iterator();
+    }
 
     static List<Signature> getSignatures(String name) {
         return OVERLOADS.getSignatures(name);

@@ -103,19 +103,19 @@ final class SpecialForms {
         if (arguments.size() > 2) {
             return null;
         }
-        if (!(functions.coerceOperand(arguments.getFirst(), SqlType.TEXT)
-                instanceof Expression.Constant(String name, SqlType _))) {
-            throw SqlException.createUnsupported("current_setting with a name that is not a literal");
+        Expression name = functions.coerceOperand(arguments.getFirst(), SqlType.TEXT);
+        if (!Expressions.collectColumns(name).isEmpty()) {
+            throw SqlException.createUnsupported("current_setting with a name that depends on a row");
         }
         Expression isOptional = arguments.size() == 2
                 ? functions.coerceOperand(arguments.getLast(), SqlType.BOOLEAN)
                 : Expressions.FALSE;
         Expression failure = new Expression.Raise(
-                SqlError.of(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\""),
-                null,
-                SqlType.TEXT);
-        Expression fallback =
-                new Expression.Case(List.of(isOptional), List.of(new Expression.Constant(null, SqlType.TEXT)), failure);
+                SqlError.of(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter"), name, SqlType.TEXT);
+        Expression fallback = new Expression.Case(
+                List.of(new Expression.Or(List.of(isOptional, new Expression.IsNull(name)))),
+                List.of(new Expression.Constant(null, SqlType.TEXT)),
+                failure);
         return new Expression.Coalesce(List.of(Intrinsics.createSetting(name), fallback), SqlType.TEXT);
     }
 }

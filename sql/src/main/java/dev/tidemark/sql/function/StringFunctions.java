@@ -32,7 +32,7 @@ final class StringFunctions {
                 "length char_length character_length(text):int4", (String text) -> (long) Texts.countCharacters(text));
         registry.define("octet_length(text):int4", (String text) -> (long) Utf8.encodedLength(text));
         registry.define("bit_length(text):int4", (String text) -> (long) Byte.SIZE * Utf8.encodedLength(text));
-registry.define("lower(text):text", StringFunctions::convertToLowerCase);
+        registry.define("lower(text):text", StringFunctions::convertToLowerCase);
         registry.define(
                 "upper(text):text",
                 (String text) -> collectCodePoints(text.codePoints().map(Character::toUpperCase)));

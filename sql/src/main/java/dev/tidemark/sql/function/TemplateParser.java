@@ -17,12 +17,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /** Implements {@code to_date} and {@code to_timestamp} for one input. Unlike PostgreSQL, it requires the input to fit the whole template. */
 final class TemplateParser {
     private static final Pattern NUMBER = Pattern.compile("\\s*(\\d+)");
     private static final Pattern WORD = Pattern.compile("\\s*([a-z]+)");
     private static final Pattern SEPARATOR = Pattern.compile("[^a-z0-9]*");
-    private static final Map<String, Integer> DIGIT_COUNTS = Map.of("YYYY", 4, "MM", 2, "DD", 2, "HH24", 2, "HH12", 2, "HH", 2, "MI", 2, "SS", 2, "MS", 3, "US", 6);
+    private static final Map<String, Integer> DIGIT_COUNTS =
+            Map.of("YYYY", 4, "MM", 2, "DD", 2, "HH24", 2, "HH12", 2, "HH", 2, "MI", 2, "SS", 2, "MS", 3, "US", 6);
 
     private final String text;
     private final Map<String, Integer> fields = new HashMap<>();
@@ -63,15 +65,23 @@ final class TemplateParser {
         Integer digitCount = DIGIT_COUNTS.get(pattern);
         if (digitCount != null) {
             position = CharMatcher.isNot(' ').indexIn(text + "$", position);
-            String digits = matchNext(NUMBER, Math.min(text.length(), position + digitCount)).group(1);
+            String digits = matchNext(NUMBER, Math.min(text.length(), position + digitCount))
+                    .group(1);
             boolean isFraction = pattern.equals("MS") || pattern.equals("US");
-            fields.put(isFraction ? "US" : pattern.equals("HH") ? "HH12" : pattern, Integer.parseInt(isFraction ? (digits + "00000").substring(0, 6) : digits));
+            fields.put(
+                    isFraction ? "US" : pattern.equals("HH") ? "HH12" : pattern,
+                    Integer.parseInt(isFraction ? (digits + "00000").substring(0, 6) : digits));
         } else if (pattern.equals("MON") || pattern.equals("MONTH")) {
             String name = matchNext(WORD, text.length()).group(1);
-            Month month = Arrays.stream(Month.values()).filter(candidate -> name.equalsIgnoreCase(pattern.equals("MON") ? candidate.name().substring(0, 3) : candidate.name())).findFirst().orElseThrow(this::createMismatch);
+            Month month = Arrays.stream(Month.values())
+                    .filter(candidate -> name.equalsIgnoreCase(
+                            pattern.equals("MON") ? candidate.name().substring(0, 3) : candidate.name()))
+                    .findFirst()
+                    .orElseThrow(this::createMismatch);
             fields.put("MM", month.getValue());
         } else if (pattern.equals("AM") || pattern.equals("PM")) {
-            int halfDay = List.of("am", "pm").indexOf(matchNext(WORD, text.length()).group(1));
+            int halfDay =
+                    List.of("am", "pm").indexOf(matchNext(WORD, text.length()).group(1));
             if (halfDay < 0) {
                 throw createMismatch();
             }
@@ -88,10 +98,18 @@ final class TemplateParser {
         }
         int hour = fields.getOrDefault("HH24", clockHour % 12 + 12 * fields.getOrDefault("PM", 0));
         try {
-            LocalDateTime local = LocalDateTime.of(fields.getOrDefault("YYYY", 0), fields.getOrDefault("MM", 1), fields.getOrDefault("DD", 1), hour, fields.getOrDefault("MI", 0), fields.getOrDefault("SS", 0));
+            LocalDateTime local = LocalDateTime.of(
+                    fields.getOrDefault("YYYY", 0),
+                    fields.getOrDefault("MM", 1),
+                    fields.getOrDefault("DD", 1),
+                    hour,
+                    fields.getOrDefault("MI", 0),
+                    fields.getOrDefault("SS", 0));
             return local.toEpochSecond(ZoneOffset.UTC) * DateTimes.MICROS_PER_SECOND + fields.getOrDefault("US", 0);
         } catch (DateTimeException e) {
-            throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: " + ValueErrors.quoteInput(text));
+            throw new SqlException(
+                    SqlState.DATETIME_FIELD_OVERFLOW,
+                    "date/time field value out of range: " + ValueErrors.quoteInput(text));
         }
     }
 
@@ -105,6 +123,8 @@ final class TemplateParser {
     }
 
     private SqlException createMismatch() {
-        return new SqlException(SqlState.INVALID_DATETIME_FORMAT, ValueErrors.quoteInput(text) + " does not match the template near offset " + position);
+        return new SqlException(
+                SqlState.INVALID_DATETIME_FORMAT,
+                ValueErrors.quoteInput(text) + " does not match the template near offset " + position);
     }
 }

@@ -1,12 +1,11 @@
 package dev.tidemark.sql.pgcatalog;
 
-import java.util.Optional;
-import dev.tidemark.sql.catalog.SystemTables;
-import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.SystemObject;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
@@ -16,6 +15,7 @@ import dev.tidemark.sql.value.Texts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,16 +53,28 @@ record CatalogRelation(
     }
 
     /** Returns the relations of the schema {@code tidemark} as views, with OIDs below those of users' relations. */
-static Stream<CatalogRelation> listSystemRelations(List<SystemObject> objects) {
-return objects.stream().flatMap(object -> object instanceof SystemObject.Table table && table.schema().equals("tidemark") ? Stream.of(table) : Stream.of())
-.map(table -> new CatalogRelation(ObjectIds.TIDEMARK_SCHEMA + 1 + objects.indexOf(table), table.name(), "v", table.columns().stream().map(column -> ColumnDefinition.of(column.name(), column.type())).toList(), List.of(), List.of()));
-}
+    static Stream<CatalogRelation> listSystemRelations(List<SystemObject> objects) {
+        return objects.stream()
+                .flatMap(object -> object instanceof SystemObject.Table table
+                                && table.schema().equals("tidemark")
+                        ? Stream.of(table)
+                        : Stream.of())
+                .map(table -> new CatalogRelation(
+                        ObjectIds.TIDEMARK_SCHEMA + 1 + objects.indexOf(table),
+                        table.name(),
+                        "v",
+                        table.columns().stream()
+                                .map(column -> ColumnDefinition.of(column.name(), column.type()))
+                                .toList(),
+                        List.of(),
+                        List.of()));
+    }
 
-long getSchemaOid() {
-return oid < SystemTables.FIRST_USER_ID ? ObjectIds.TIDEMARK_SCHEMA : ObjectIds.PUBLIC_SCHEMA;
-}
+    long getSchemaOid() {
+        return oid < SystemTables.FIRST_USER_ID ? ObjectIds.TIDEMARK_SCHEMA : ObjectIds.PUBLIC_SCHEMA;
+    }
 
-/** Returns the attribute numbers of the columns of {@code index}. */
+    /** Returns the attribute numbers of the columns of {@code index}. */
     Row getKey(Index index) {
         return CatalogTable.createRow(index.columns.stream().map(column -> columns.indexOf(column) + 1));
     }
@@ -114,12 +126,19 @@ return oid < SystemTables.FIRST_USER_ID ? ObjectIds.TIDEMARK_SCHEMA : ObjectIds.
                 List.of());
     }
 
-    private static Index convertIndex(TableDefinition.Index index, List<ColumnDefinition> columns, List<TableDefinition.UniqueConstraint> constraints) {
-Optional<TableDefinition.UniqueConstraint> constraint = constraints.stream().filter(candidate -> candidate.name().equals(index.name())).findFirst();
+    private static Index convertIndex(
+            TableDefinition.Index index,
+            List<ColumnDefinition> columns,
+            List<TableDefinition.UniqueConstraint> constraints) {
+        Optional<TableDefinition.UniqueConstraint> constraint = constraints.stream()
+                .filter(candidate -> candidate.name().equals(index.name()))
+                .findFirst();
         return new Index(
                 index.id(),
                 index.name(),
-                index.columns().stream().map(columns::get).toList(), constraint.isPresent(), constraint.filter(TableDefinition.UniqueConstraint::primary).isPresent());
+                index.columns().stream().map(columns::get).toList(),
+                constraint.isPresent(),
+                constraint.filter(TableDefinition.UniqueConstraint::primary).isPresent());
     }
 
     private static CatalogRelation describeIndex(Index index) {

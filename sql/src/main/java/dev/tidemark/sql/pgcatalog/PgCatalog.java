@@ -24,7 +24,7 @@ public final class PgCatalog {
     private PgCatalog() {}
 
     /** {@code systemObjects} are the relations of other schemas, which {@code pg_class} lists too. */
-public static List<CatalogTable> createTables(List<SystemObject> systemObjects) {
+    public static List<CatalogTable> createTables(List<SystemObject> systemObjects) {
         return Stream.concat(RelationTables.createTables(systemObjects).stream(), ServerTables.createTables().stream())
                 .toList();
     }

@@ -1,7 +1,5 @@
 package dev.tidemark.sql.pgcatalog;
 
-import java.util.function.Function;
-import dev.tidemark.sql.catalog.SystemObject;
 import static dev.tidemark.sql.pgcatalog.CatalogTable.defineTable;
 import static dev.tidemark.sql.pgcatalog.CatalogTable.listValues;
 
@@ -9,15 +7,16 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionPrinter;
-import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,8 @@ final class RelationTables {
     private RelationTables() {}
 
     static List<CatalogTable> createTables(List<SystemObject> systemObjects) {
-Function<Catalog, Stream<CatalogRelation>> listAll = catalog -> Stream.concat(CatalogRelation.listSystemRelations(systemObjects), CatalogRelation.listRelations(catalog));
+        Function<Catalog, Stream<CatalogRelation>> listAll = catalog -> Stream.concat(
+                CatalogRelation.listSystemRelations(systemObjects), CatalogRelation.listRelations(catalog));
         return List.of(
                 defineTable(
                         "pg_class",
@@ -101,7 +101,8 @@ Function<Catalog, Stream<CatalogRelation>> listAll = catalog -> Stream.concat(Ca
         };
         return listValues(
                 relation.oid(),
-                relation.name(), relation.getSchemaOid(),
+                relation.name(),
+                relation.getSchemaOid(),
                 relation.kind(),
                 accessMethod,
                 relation.columns().size(),
@@ -109,9 +110,10 @@ Function<Catalog, Stream<CatalogRelation>> listAll = catalog -> Stream.concat(Ca
                 !relation.indexes().isEmpty());
     }
 
-    private static Stream<@Nullable Object[]> describeColumns(Stream<CatalogRelation> relations, BiFunction<CatalogRelation, Integer, @Nullable Object[]> describer) {
-        return relations.flatMap(relation -> IntStream.range(0, relation.columns().size())
-                        .mapToObj(index -> describer.apply(relation, index)));
+    private static Stream<@Nullable Object[]> describeColumns(
+            Stream<CatalogRelation> relations, BiFunction<CatalogRelation, Integer, @Nullable Object[]> describer) {
+        return relations.flatMap(relation ->
+                IntStream.range(0, relation.columns().size()).mapToObj(index -> describer.apply(relation, index)));
     }
 
     private static @Nullable Object[] describeAttribute(CatalogRelation relation, int index) {
@@ -139,7 +141,7 @@ Function<Catalog, Stream<CatalogRelation>> listAll = catalog -> Stream.concat(Ca
 
     private static @Nullable Object[] describeIndex(CatalogRelation relation, CatalogRelation.Index index) {
         int width = index.columns().size();
-Row zeros = Row.of(Collections.nCopies(width, 0L).toArray());
+        Row zeros = Row.of(Collections.nCopies(width, 0L).toArray());
         return listValues(
                 index.oid(),
                 relation.oid(),
@@ -148,7 +150,8 @@ Row zeros = Row.of(Collections.nCopies(width, 0L).toArray());
                 index.isUnique(),
                 index.isPrimary(),
                 relation.getKey(index),
-                zeros, zeros);
+                zeros,
+                zeros);
     }
 
     private static List<Constraint> listConstraints(Catalog catalog) {
