@@ -11,7 +11,9 @@ public interface LogStateMachine {
 
     void restoreSnapshot(Bytes snapshot);
 
-    /** Reports that this replica leads {@code term} and has applied all earlier terms, up to {@code lastTimestamp}. */
+    /** Reports that this replica leads {@code term} and has applied all earlier terms, up to {@code lastTimestamp}. After
+     * a failed leadership transfer, this is called again for the same term, possibly with entries still in flight.
+     */
     void startLeading(long term, long lastTimestamp);
 
     void stopLeading();

@@ -19,6 +19,11 @@ final class ApplyWaiters {
         return inFlightCount;
     }
 
+    /** Returns the index of the last applied entry that this replica proposed. */
+    synchronized long getAppliedIndex() {
+        return appliedIndex;
+    }
+
     synchronized void recordProposal() {
         inFlightCount++;
     }

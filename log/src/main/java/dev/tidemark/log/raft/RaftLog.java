@@ -279,6 +279,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private void runTick() {
         parts.feed().expirePolls();
         parts.leaderMonitor().checkLeader();
+        RaftReplica current = replica;
+        if (current != null) {
+            current.checkDisk();
+        }
     }
 
     /** Reads the pending entry first: a replica that no longer leads by then has all that it committed on a majority. */

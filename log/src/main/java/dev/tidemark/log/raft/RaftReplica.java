@@ -29,9 +29,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The JRaft node of a replica that the rejoin gate has admitted. Any thread may call any method. */
 final class RaftReplica implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
     /** Below the capacity of JRaft's queues, so that it never drops an entry from the middle of the chain. */
     private static final int MAX_IN_FLIGHT_COUNT = 8192;
 
@@ -47,6 +50,7 @@ final class RaftReplica implements AutoCloseable {
     private final RaftRpcServer rpcServer;
     private final LeadershipConfirmer confirmer;
     private final ApplyWaiters applyWaiters = new ApplyWaiters();
+    private final DiskLagDetector diskLagDetector = new DiskLagDetector();
     private final Timer commitTimer;
 
     RaftReplica(RaftLog.Parts parts, Floor floor) {
@@ -155,6 +159,16 @@ final class RaftReplica implements AutoCloseable {
                         "cannot change the log replicas to " + replicas + ": " + status.getErrorMsg()));
             }
         });
+    }
+
+    /** Gives up leadership if the local disk cannot keep up. One thread calls this periodically. */
+    void checkDisk() {
+        long durableIndex = parts.store().getLastEntry().index();
+        if (diskLagDetector.detectLag(System.nanoTime(), applyWaiters.getAppliedIndex(), durableIndex)
+                && stateMachine.findLeadership() != null) {
+            LOGGER.warn("{} transfers the log's leadership, because its disk lags at index {}", address, durableIndex);
+            node.transferLeadershipTo(PeerId.ANY_PEER);
+        }
     }
 
     /** Hands leadership to the most up-to-date follower, so that a planned stop costs no election timeout. */

@@ -20,6 +20,8 @@ import dev.tidemark.log.store.Snapshot;
 import dev.tidemark.log.store.StoredEntry;
 import dev.tidemark.transport.NodeAddress;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies the acceptance rule to committed entries, and passes the accepted ones to the {@link LogStateMachine} and the
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * replica would otherwise diverge from its peers.
  */
 final class RaftStateMachine extends StateMachineAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftStateMachine.class);
+
     private final NodeImpl node;
     private final LogStateMachine stateMachine;
     private final FeedServer feed;
@@ -123,6 +127,7 @@ final class RaftStateMachine extends StateMachineAdapter {
                         term,
                         RaftConversions.toAddress(node.getServerId().toString()),
                         RaftConversions.toAddresses(node.getCurrentConf().getPeers()));
+                LOGGER.info("leading term {} from timestamp {}", term, lastTimestamp);
                 stateMachine.startLeading(term, lastTimestamp);
             });
         }
@@ -133,6 +138,7 @@ final class RaftStateMachine extends StateMachineAdapter {
         Leadership ended = leadership;
         if (ended != null) {
             leadership = null;
+            LOGGER.info("no longer leading term {}: {}", ended.term(), reason.getErrorMsg());
             if (reason.getRaftError() == RaftError.ERAFTTIMEDOUT) {
                 leaderMonitor.announceResignation(ended.term(), ended.listFollowers());
             }
