@@ -23,6 +23,12 @@ public final class Limits {
     /** Longest name in UTF-8 bytes. Longer names are truncated, as in PostgreSQL. */
     public static final int MAX_NAME_BYTES = 63;
 
+    /** Most indexes and check constraints of one table. */
+    public static final int MAX_TABLE_CONSTRAINT_COUNT = 200;
+
+    /** Most tables and views, including the hidden tables of unique constraints and materialized views. */
+    public static final int MAX_RELATION_COUNT = 10_000;
+
     /** Most tokens in one statement. */
     public static final int MAX_STATEMENT_TOKENS = 1_000_000;
 

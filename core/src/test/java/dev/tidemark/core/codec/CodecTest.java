@@ -2,6 +2,7 @@ package dev.tidemark.core.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.TypeKind;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+
 class CodecTest {
     sealed interface Tree {}
 
@@ -23,13 +25,22 @@ class CodecTest {
 
     @Test
     void recursiveSealedTypesRoundTrip() {
-        Tree tree = new Branch(List.of(new Leaf(null, TypeKind.TEXT), new Leaf(new UUID(1, 2), TypeKind.UUID), new Branch(List.of(), Map.of(), Set.of())), Map.of("a", -1L), Set.of(Bytes.EMPTY));
-        assertThat(Codec.of(Tree.class).decode(Codec.of(Tree.class).encode(tree))).isEqualTo(tree);
+        Tree tree = new Branch(
+                List.of(
+                        new Leaf(null, TypeKind.TEXT),
+                        new Leaf(new UUID(1, 2), TypeKind.UUID),
+                        new Branch(List.of(), Map.of(), Set.of())),
+                Map.of("a", -1L),
+                Set.of(Bytes.EMPTY));
+        assertThat(Codec.of(Tree.class).decode(Codec.of(Tree.class).encode(tree)))
+                .isEqualTo(tree);
     }
 
     @Test
     void appendedComponentsReadAsDefaults() {
-        assertThat(Codec.of(SecondVersion.class).decode(Codec.of(FirstVersion.class).encode(new FirstVersion("a")))).isEqualTo(new SecondVersion("a", 0, null));
+        assertThat(Codec.of(SecondVersion.class)
+                        .decode(Codec.of(FirstVersion.class).encode(new FirstVersion("a"))))
+                .isEqualTo(new SecondVersion("a", 0, null));
     }
 
     @Test
@@ -43,7 +54,8 @@ class CodecTest {
         byte[] encoded = Codec.of(Tree.class).encode(new Leaf("some text", TypeKind.TEXT));
         for (int length = 0; length < encoded.length; length++) {
             byte[] truncated = Arrays.copyOf(encoded, length);
-            assertThatThrownBy(() -> Codec.of(Tree.class).decode(truncated)).isInstanceOf(IndexOutOfBoundsException.class);
+            assertThatThrownBy(() -> Codec.of(Tree.class).decode(truncated))
+                    .isInstanceOf(IndexOutOfBoundsException.class);
         }
     }
 }

@@ -1,6 +1,8 @@
 package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlException;
+import dev.tidemark.sql.expression.Expression;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,21 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param name the name in error messages
  * @param deferred null if subqueries are not allowed
  * @param grouping null if aggregates are not allowed
- * @param perRow whether the expression is evaluated for many rows, so that a volatile call needs a row number
+ * @param rowIdentity the columns that tell rows apart for volatile calls: none if there is one row, and null if a row number must do
  */
 record Clause(
         String name,
         @Nullable DeferredColumns deferred,
         @Nullable Grouping grouping,
         boolean allowsSetFunctions,
-        boolean perRow) {
+        @Nullable List<Expression> rowIdentity) {
     /** Returns a clause that allows subqueries, but neither aggregates nor set-returning functions. */
     static Clause createRowClause(String name, DeferredColumns deferred) {
-        return new Clause(name, deferred, null, false, true);
+        return new Clause(name, deferred, null, false, null);
     }
 
     static Clause createScalarClause(String name) {
-        return new Clause(name, null, null, false, false);
+        return new Clause(name, null, null, false, List.of());
     }
 
     DeferredColumns requireDeferred() {

@@ -6,7 +6,6 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
@@ -25,13 +24,14 @@ final class ExpressionBinder {
     private final Functions functions;
     private final Scope scope;
     private final Clause clause;
-    private @Nullable Column rowNumber;
+    private @Nullable List<Expression> rowIdentity;
 
     ExpressionBinder(BindContext context, Scope scope, Clause clause) {
         this.context = context;
         this.functions = context.getFunctions();
         this.scope = scope;
         this.clause = clause;
+        this.rowIdentity = clause.rowIdentity();
     }
 
     BindContext getContext() {
@@ -178,11 +178,10 @@ final class ExpressionBinder {
         if (clause.deferred() == null || !Expressions.isVolatile(expression)) {
             return expression;
         }
-        if (rowNumber == null && clause.perRow()) {
-            rowNumber = clause.requireDeferred().addOrdinal(null);
+        if (rowIdentity == null) {
+            rowIdentity = List.of(clause.requireDeferred().addOrdinal(null));
         }
-        return Expressions.seedVolatileCalls(
-                expression, context::allocateCallSite, rowNumber == null ? List.of() : List.of(rowNumber));
+        return Expressions.seedVolatileCalls(expression, context::allocateCallSite, rowIdentity);
     }
 
     Expression compareRows(String operator, List<? extends Expression> left, List<? extends Expression> right) {

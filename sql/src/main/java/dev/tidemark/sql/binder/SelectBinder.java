@@ -48,7 +48,7 @@ final class SelectBinder {
             throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
         }
         ExpressionBinder binder =
-                new ExpressionBinder(context, scope, new Clause("a select list", deferred, grouping, true, true));
+                new ExpressionBinder(context, scope, new Clause("a select list", deferred, grouping, true, null));
         SelectList list = SelectList.bindItems(select.items(), binder);
         if (select.where() != null) {
             relation = deferred.applyFilter(
@@ -58,7 +58,7 @@ final class SelectBinder {
         }
         Expression having = select.having() == null
                 ? Expressions.TRUE
-                : new ExpressionBinder(context, scope, new Clause("HAVING", deferred, grouping, false, true))
+                : new ExpressionBinder(context, scope, new Clause("HAVING", deferred, grouping, false, null))
                         .bindCondition(select.having(), "HAVING");
         outputs = list.outputs();
         order = list.bindOrder(orderItems, binder);

@@ -31,7 +31,8 @@ final class TableFunctionBinder {
         this.context = context;
         planning = context.getPlanning();
         deferred = new DeferredColumns(context);
-        binder = new ExpressionBinder(context, scope, new Clause("functions in FROM", deferred, null, false, false));
+        binder =
+                new ExpressionBinder(context, scope, new Clause("functions in FROM", deferred, null, false, List.of()));
     }
 
     FromBinder.Source bindFunction(FromNode.TableFunction node) {

@@ -38,7 +38,8 @@ final class UpdateBinder {
         fields = Scope.combineFields(target.createFields(scan.columns()), others.fields());
         Expression predicate = where == null
                 ? Expressions.TRUE
-                : target.createBinder("WHERE", fields).bindCondition(where, "WHERE");
+                : target.createBinder("WHERE", fields, from.isEmpty() ? getRowIdentity() : null)
+                        .bindCondition(where, "WHERE");
         Relation product = new Relation.Join(JoinKind.INNER, scan, others.relation(), List.of());
         BitSet productIds = Relations.getOutputIds(product);
         List<Expression> plainConjuncts = Predicates.normalize(predicate).stream()
@@ -54,7 +55,8 @@ final class UpdateBinder {
     }
 
     BoundWrite bindUpdate(List<DataStatement.Assignment> assignments) {
-        Map<Integer, Expression> assigned = target.bindAssignments(assignments, target.createBinder("UPDATE", fields));
+        Map<Integer, Expression> assigned =
+                target.bindAssignments(assignments, target.createBinder("UPDATE", fields, getRowIdentity()));
         Projection newRow = target.computeRow(
                 matches,
                 IntStream.range(0, scan.columns().size())
@@ -64,6 +66,11 @@ final class UpdateBinder {
         WriteTarget.RowVersion checked = target.checkUpdatedRow(newRow.columns(), assigned.keySet());
         return target.finishWrite(
                 newRow.relation(), WriteTarget.RowVersion.of(scan.columns()), checked, others.fields());
+    }
+
+    /** With the primary key in place of a row number, a row keeps its random values when the statement catches up, and the plan stays row-local. */
+    private List<Expression> getRowIdentity() {
+        return List.copyOf(scan.getColumns(scan.table().primaryKey()));
     }
 
     BoundWrite bindDelete() {

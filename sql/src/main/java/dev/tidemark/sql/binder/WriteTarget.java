@@ -63,7 +63,13 @@ final class WriteTarget {
     }
 
     ExpressionBinder createBinder(String clauseName, List<Scope.Field> fields) {
-        return new ExpressionBinder(context, outer.createChild(fields), Clause.createRowClause(clauseName, deferred));
+        return createBinder(clauseName, fields, null);
+    }
+
+    /** See {@link Clause#rowIdentity}. */
+    ExpressionBinder createBinder(String clauseName, List<Scope.Field> fields, @Nullable List<Expression> rowIdentity) {
+        return new ExpressionBinder(
+                context, outer.createChild(fields), new Clause(clauseName, deferred, null, false, rowIdentity));
     }
 
     /** Returns the value of the column at {@code position} in a row that does not specify it. */

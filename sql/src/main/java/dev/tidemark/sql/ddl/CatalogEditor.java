@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates the changes of one DDL step. */
-public final class CatalogEditor {
+final class CatalogEditor {
 
     private final Catalog original;
     private final Map<Integer, TableDefinition> tables;
@@ -38,7 +38,7 @@ public final class CatalogEditor {
     /** A name in the namespace that tables, views and indexes share. {@code ownerId} is the id of the table or view. */
     record NamedRelation(Definition.ObjectKind kind, int ownerId) {}
 
-    public CatalogEditor(Catalog original) {
+    CatalogEditor(Catalog original) {
         this.original = original;
         tables = new TreeMap<>(original.tables());
         views = new TreeMap<>(original.views());
@@ -48,7 +48,7 @@ public final class CatalogEditor {
     }
 
     /** Returns the catalog with the changes so far, as the next version. */
-    public Catalog buildCatalog() {
+    Catalog buildCatalog() {
         return createCatalog(original.version() + 1);
     }
 
@@ -67,15 +67,15 @@ public final class CatalogEditor {
         return new DdlStep.Result(isUnchanged ? null : buildCatalog(), write, List.copyOf(notices));
     }
 
-    public int allocateId() {
+    int allocateId() {
         return nextId++;
     }
 
-    public Map<Integer, TableDefinition> getTables() {
+    Map<Integer, TableDefinition> getTables() {
         return tables;
     }
 
-    public Map<Integer, ViewDefinition> getViews() {
+    Map<Integer, ViewDefinition> getViews() {
         return views;
     }
 
@@ -87,7 +87,7 @@ public final class CatalogEditor {
         return settings;
     }
 
-    public void putTable(TableDefinition table) {
+    void putTable(TableDefinition table) {
         tables.put(table.id(), table);
     }
 
@@ -135,6 +135,11 @@ public final class CatalogEditor {
 
     /** Returns whether a relation may be created as {@code name}. A name in use is an error unless {@code ifNotExists}. */
     boolean checkNewName(QualifiedName name, boolean ifNotExists) {
+        if (tables.size() + views.size() >= Limits.MAX_RELATION_COUNT && findRelation(name.name()) == null) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the catalog can have at most " + Limits.MAX_RELATION_COUNT + " tables and views");
+        }
         if (!name.canResolveIn(QualifiedName.PUBLIC_SCHEMA)) {
             throw ObjectIds.SCHEMA_NAMES.containsValue(name.schema())
                     ? new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create \"" + name + "\"")

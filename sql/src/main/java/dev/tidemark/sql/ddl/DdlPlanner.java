@@ -40,19 +40,21 @@ public final class DdlPlanner {
     public Action.Ddl planDefinition(Definition definition) {
         Action.Ddl ddl = planSteps(definition);
         return new Action.Ddl(
-                ddl.steps().stream().map(DdlPlanner::addViewStorage).toList(),
+                ddl.steps().stream().map(DdlPlanner::completeStep).toList(),
                 ddl.undo(),
                 ddl.settings(),
                 ddl.administrative());
     }
 
-    private static DdlStep addViewStorage(DdlStep step) {
+    /** Adds what every change needs: resolved literals, and the storage of materialized views. */
+    private static DdlStep completeStep(DdlStep step) {
         return (catalog, context) -> {
             DdlStep.Result result = step.apply(catalog, context);
             return result.catalog() == null
                     ? result
                     : new DdlStep.Result(
-                            MaterializedViews.reconcileStorage(result.catalog(), context),
+                            MaterializedViews.reconcileStorage(
+                                    StoredLiterals.resolveLiterals(catalog, result.catalog(), context), context),
                             result.write(),
                             result.notices());
         };

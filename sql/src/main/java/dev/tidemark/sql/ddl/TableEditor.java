@@ -199,19 +199,21 @@ final class TableEditor {
             throw new SqlException(
                     SqlState.TOO_MANY_COLUMNS, "tables can have at most " + Limits.MAX_COLUMN_COUNT + " columns");
         }
-        table = table.withColumns(Relations.concat(table.columns(), List.of(column)));
+        setColumns(Relations.concat(table.columns(), List.of(column)));
+    }
+
+    /** A new table enters the catalog only once it has its primary key. */
+    private void setColumns(List<ColumnDefinition> columns) {
+        table = table.withColumns(columns);
         if (!table.primaryKey().isEmpty()) {
-            update(table);
+            catalog.putTable(table);
         }
     }
 
     private void replaceColumn(int position, UnaryOperator<ColumnDefinition> change) {
         List<ColumnDefinition> columns = new ArrayList<>(table.columns());
         columns.set(position, change.apply(columns.get(position)));
-        table = table.withColumns(columns);
-        if (!table.primaryKey().isEmpty()) {
-            update(table);
-        }
+        setColumns(columns);
     }
 
     private void setDefault(Definition.SetDefault set) {
@@ -367,6 +369,14 @@ final class TableEditor {
     }
 
     private void update(TableDefinition changed) {
+        if (changed.indexes().size() + changed.checks().size()
+                > Math.max(
+                        Limits.MAX_TABLE_CONSTRAINT_COUNT,
+                        table.indexes().size() + table.checks().size())) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "tables can have at most " + Limits.MAX_TABLE_CONSTRAINT_COUNT + " indexes and check constraints");
+        }
         table = changed;
         catalog.putTable(changed);
     }

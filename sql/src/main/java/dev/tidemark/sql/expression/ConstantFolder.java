@@ -18,6 +18,10 @@ final class ConstantFolder {
             case Expression.Or or -> foldConnective(node, or.operands(), true, Expression.Or::new);
             case Expression.Case choice -> foldCase(choice);
             case Expression.Coalesce coalesce -> foldCoalesce(coalesce);
+            case Expression.Comparison comparison
+            when comparison.operator() != ComparisonOperator.NOT_DISTINCT
+                    && (isNull(comparison.left()) || isNull(comparison.right())) ->
+                new Expression.Constant(null, SqlType.BOOLEAN);
             case Expression.Call _,
                     Expression.Comparison _,
                     Expression.AnyComparison _,
@@ -37,6 +41,10 @@ final class ConstantFolder {
         } catch (SqlException e) {
             return new Expression.Raise(e.getError(), null, node.type());
         }
+    }
+
+    private static boolean isNull(Expression node) {
+        return node instanceof Expression.Constant constant && constant.value() == null;
     }
 
     private static boolean hasConstantInputs(Expression node) {

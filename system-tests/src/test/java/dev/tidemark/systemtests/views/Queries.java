@@ -1,13 +1,13 @@
 package dev.tidemark.systemtests.views;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Runs SQL and returns each row as the text of its columns. */
 final class Queries {
@@ -42,6 +42,7 @@ final class Queries {
 
     /** Returns the latest timestamp, which a subscription to a constant reports and then ends. */
     static long readLatestTimestamp(Connection connection) throws SQLException {
-        return Long.parseLong(listRows(connection, "SUBSCRIBE (SELECT 1)").getFirst().getFirst());
+        return Long.parseLong(
+                listRows(connection, "SUBSCRIBE (SELECT 1)").getFirst().getFirst());
     }
 }

@@ -1,8 +1,17 @@
 package dev.tidemark.systemtests.views;
 
+import static dev.tidemark.systemtests.views.Queries.executeAll;
+import static dev.tidemark.systemtests.views.Queries.listRows;
+import static dev.tidemark.systemtests.views.Queries.readLatestTimestamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,15 +19,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import static dev.tidemark.systemtests.views.Queries.executeAll;
-import static dev.tidemark.systemtests.views.Queries.listRows;
-import static dev.tidemark.systemtests.views.Queries.readLatestTimestamp;
-
-import dev.tidemark.systemtests.fixture.TestCluster;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 
 class SubscribeTest {
     private static TestCluster cluster;
@@ -63,8 +63,13 @@ class SubscribeTest {
                     "INSERT INTO bulk SELECT generate_series(1, 120000)",
                     "DELETE FROM bulk WHERE id < 2");
 
-            Map<String, Long> diffSums = listRows(connection, "SUBSCRIBE bulk AS OF " + start + " UP TO " + readLatestTimestamp(connection)).stream()
-                    .collect(Collectors.groupingBy(List::getFirst, LinkedHashMap::new, Collectors.summingLong(row -> Long.parseLong(row.get(2)))));
+            Map<String, Long> diffSums =
+                    listRows(connection, "SUBSCRIBE bulk AS OF " + start + " UP TO " + readLatestTimestamp(connection))
+                            .stream()
+                            .collect(Collectors.groupingBy(
+                                    List::getFirst,
+                                    LinkedHashMap::new,
+                                    Collectors.summingLong(row -> Long.parseLong(row.get(2)))));
             assertThat(diffSums.values()).containsExactly(1L, 120_000L, -2L);
         }
     }
@@ -81,7 +86,8 @@ class SubscribeTest {
                             "SUBSCRIBE (SELECT 1 / id FROM divisors)" + range, "22012",
                             "SUBSCRIBE divisors AS OF " + 2 * start, "22023",
                             "SUBSCRIBE divisors UP TO " + start, "22023")
-                    .forEach((sql, state) -> assertThatThrownBy(() -> listRows(connection, sql)).hasFieldOrPropertyWithValue("SQLState", state));
+                    .forEach((sql, state) -> assertThatThrownBy(() -> listRows(connection, sql))
+                            .hasFieldOrPropertyWithValue("SQLState", state));
         }
     }
 

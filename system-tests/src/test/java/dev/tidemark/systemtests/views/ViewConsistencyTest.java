@@ -1,9 +1,18 @@
 package dev.tidemark.systemtests.views;
 
+import static dev.tidemark.systemtests.views.Queries.countRows;
+import static dev.tidemark.systemtests.views.Queries.executeAll;
+import static dev.tidemark.systemtests.views.Queries.listRows;
+import static dev.tidemark.systemtests.views.Queries.readLatestTimestamp;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,15 +27,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static dev.tidemark.systemtests.views.Queries.countRows;
-import static dev.tidemark.systemtests.views.Queries.executeAll;
-import static dev.tidemark.systemtests.views.Queries.listRows;
-import static dev.tidemark.systemtests.views.Queries.readLatestTimestamp;
-
-import dev.tidemark.systemtests.fixture.TestCluster;
-import java.net.URI;
-import java.sql.Connection;
-import java.sql.SQLException;
 
 /**
  * Materialized views and subscriptions equal the recomputation of their definitions, while rows change and each node in
@@ -38,14 +38,22 @@ class ViewConsistencyTest {
 
     /** Names and definitions. {@code @} becomes the prefix of the materialized or of the plain views. */
     private static final List<List<String>> VIEWS = List.of(
-            List.of("totals", "SELECT depot, status, count(*) AS n, sum(weight), avg(weight) FROM shipments GROUP BY 1, 2"),
-            List.of("extremes", "SELECT depot, min(id), max(weight + 0.000), max(status) AS last FROM shipments GROUP BY 1"),
+            List.of(
+                    "totals",
+                    "SELECT depot, status, count(*) AS n, sum(weight), avg(weight) FROM shipments GROUP BY 1, 2"),
+            List.of(
+                    "extremes",
+                    "SELECT depot, min(id), max(weight + 0.000), max(status) AS last FROM shipments GROUP BY 1"),
             List.of("weights", "SELECT weight AS depot, count(DISTINCT status) FROM shipments GROUP BY 1"),
             List.of("heavy", "SELECT depot, weight FROM shipments WHERE weight > 5"),
             List.of("held", "SELECT h.id, s.depot, s.status FROM holds h JOIN shipments s ON s.id = h.shipment_id"),
             List.of("held_counts", "SELECT depot, count(*) AS n, max(id) FROM @held GROUP BY 1"),
-            List.of("outer", "SELECT depot, count(h.id) FROM shipments s LEFT JOIN holds h ON h.shipment_id = s.id GROUP BY 1"),
-            List.of("free", "SELECT id, depot FROM shipments s WHERE NOT EXISTS (SELECT 1 FROM holds WHERE shipment_id = s.id)"),
+            List.of(
+                    "outer",
+                    "SELECT depot, count(h.id) FROM shipments s LEFT JOIN holds h ON h.shipment_id = s.id GROUP BY 1"),
+            List.of(
+                    "free",
+                    "SELECT id, depot FROM shipments s WHERE NOT EXISTS (SELECT 1 FROM holds WHERE shipment_id = s.id)"),
             List.of("busy", "SELECT depot, sum(n) FROM @totals WHERE n > 15 GROUP BY 1"),
             List.of("latest", "SELECT DISTINCT ON (depot) depot, id FROM shipments ORDER BY depot, id DESC"));
 
@@ -66,7 +74,8 @@ class ViewConsistencyTest {
                         connection,
                         "CREATE TABLE shipments (id int PRIMARY KEY, depot int, status text, weight numeric)",
                         "CREATE TABLE holds (id int PRIMARY KEY, shipment_id int)",
-                        "INSERT INTO shipments SELECT n, n % 5, 's' || n % 3, n % 10 FROM generate_series(1, " + SHIPMENT_COUNT + ") n");
+                        "INSERT INTO shipments SELECT n, n % 5, 's' || n % 3, n % 10 FROM generate_series(1, "
+                                + SHIPMENT_COUNT + ") n");
             }
             List<Future<?>> writers = IntStream.rangeClosed(1, NODE_COUNT)
                     .<Future<?>>mapToObj(nodeId -> threads.submit(() -> writeRows(cluster, nodeId)))
@@ -93,8 +102,10 @@ class ViewConsistencyTest {
             for (List<String> view : VIEWS) {
                 executeAll(
                         connection,
-                        "CREATE MATERIALIZED VIEW stored_" + view.getFirst() + " AS " + view.getLast().replace("@", "stored_"),
-                        "CREATE VIEW plain_" + view.getFirst() + " AS " + view.getLast().replace("@", "plain_"));
+                        "CREATE MATERIALIZED VIEW stored_" + view.getFirst() + " AS "
+                                + view.getLast().replace("@", "stored_"),
+                        "CREATE VIEW plain_" + view.getFirst() + " AS "
+                                + view.getLast().replace("@", "plain_"));
             }
             executeAll(connection, "CREATE INDEX ON stored_held (depot)", "CREATE INDEX ON stored_totals (status)");
             subscribedTimestamp = readLatestTimestamp(connection);
@@ -136,12 +147,19 @@ class ViewConsistencyTest {
     }
 
     /** Resumes the subscription, and checks its rows at one of the timestamps that it reports and at its end. */
-    private void followSubscription(Connection connection, String name, boolean withSnapshot, long endTimestamp) throws SQLException {
+    private void followSubscription(Connection connection, String name, boolean withSnapshot, long endTimestamp)
+            throws SQLException {
         List<List<String>> changes = listRows(
                 connection,
-                "SUBSCRIBE stored_%s WITH (snapshot %s) AS OF %d UP TO %d".formatted(name, withSnapshot, subscribedTimestamp, endTimestamp));
-        assertThat(changes.stream().map(change -> Long.valueOf(change.getFirst())).toList()).isSorted();
-        long middleTimestamp = changes.isEmpty() ? endTimestamp : Long.parseLong(changes.get(changes.size() / 2).getFirst());
+                "SUBSCRIBE stored_%s WITH (snapshot %s) AS OF %d UP TO %d"
+                        .formatted(name, withSnapshot, subscribedTimestamp, endTimestamp));
+        assertThat(changes.stream()
+                        .map(change -> Long.valueOf(change.getFirst()))
+                        .toList())
+                .isSorted();
+        long middleTimestamp = changes.isEmpty()
+                ? endTimestamp
+                : Long.parseLong(changes.get(changes.size() / 2).getFirst());
         Deque<List<String>> remaining = new ArrayDeque<>(changes);
         Map<List<String>, Long> rows = subscribedRows.get(name);
         for (long timestamp : List.of(middleTimestamp, endTimestamp)) {
@@ -167,7 +185,8 @@ class ViewConsistencyTest {
     }
 
     private static String readMetrics(int port) {
-        try (var body = URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
+        try (var body =
+                URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
             return new String(body.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -199,10 +218,16 @@ class ViewConsistencyTest {
         String weight = random.nextInt(10) + List.of("", ".0", ".50").get(random.nextInt(3));
         return switch (random.nextInt(8)) {
             case 0 -> "DELETE FROM shipments WHERE id = " + id;
-            case 1, 2 -> "INSERT INTO shipments VALUES (%d, NULL, 's0', %s) ON CONFLICT (id) DO UPDATE SET weight = excluded.weight".formatted(id, weight);
-            case 3 -> "UPDATE shipments SET depot = (id + %d) %% 5, status = 's%d' WHERE id %% 40 = %d".formatted(id, id % 4, id % 40);
+            case 1, 2 ->
+                "INSERT INTO shipments VALUES (%d, NULL, 's0', %s) ON CONFLICT (id) DO UPDATE SET weight = excluded.weight"
+                        .formatted(id, weight);
+            case 3 ->
+                "UPDATE shipments SET depot = (id + %d) %% 5, status = 's%d' WHERE id %% 40 = %d"
+                        .formatted(id, id % 4, id % 40);
             case 4 -> "DELETE FROM holds WHERE id % 100 = " + id % 100;
-            default -> "INSERT INTO holds VALUES (%d, %d) ON CONFLICT (id) DO UPDATE SET shipment_id = excluded.shipment_id".formatted(random.nextInt(200), id);
+            default ->
+                "INSERT INTO holds VALUES (%d, %d) ON CONFLICT (id) DO UPDATE SET shipment_id = excluded.shipment_id"
+                        .formatted(random.nextInt(200), id);
         };
     }
 }

@@ -119,3 +119,10 @@ CREATE TABLE "Mixed Case" ("A" int, "select" text, key int, value int, time int,
 INSERT INTO "Mixed Case" VALUES (1, 'x', 2, 3, 4, 5)
 SELECT "A", m.select, KEY, value, time, é FROM "Mixed Case" m
 SELECT a FROM "Mixed Case"
+SET timezone = 'Asia/Tokyo'
+CREATE TABLE zoned (at timestamptz DEFAULT '2027-01-01 09:00' CHECK (at <= '2027-01-01 09:00'))
+CREATE VIEW early AS SELECT * FROM zoned WHERE at = '2027-01-01 09:00'
+SET timezone = 'UTC'
+INSERT INTO zoned VALUES (DEFAULT)
+INSERT INTO zoned VALUES ('2027-01-01 01:00')
+TABLE early

@@ -156,5 +156,8 @@ UPDATE a t SET x = b.x FROM b WHERE b.id = t.id RETURNING *
 UPDATE a SET x = 1 FROM a
 WITH next AS (SELECT id FROM a WHERE x IS NULL ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) UPDATE a SET x = -1 FROM next WHERE a.id = next.id RETURNING a.id
 DELETE FROM a USING b WHERE a.x = b.x RETURNING a.id
+UPDATE b SET n = random() WHERE random() < 2
+SELECT count(DISTINCT n) FROM b
+UPDATE b SET n = NULL WHERE x / 0 = NULL
 DELETE FROM nosuchtable
 TABLE a

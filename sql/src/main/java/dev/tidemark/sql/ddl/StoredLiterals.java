@@ -1,0 +1,79 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Resolves the literals that depend on the time zone, such as {@code timestamptz '2027-01-01'}, when a definition is stored. Otherwise a
+ * default, constraint or view would mean something else in each session.
+ */
+final class StoredLiterals {
+    private final StatementContext context;
+
+    private StoredLiterals(StatementContext context) {
+        this.context = context;
+    }
+
+    /** Returns {@code changed} with the literals resolved in the tables and views that {@code original} does not have in that form. */
+    static Catalog resolveLiterals(Catalog original, Catalog changed, StatementContext context) {
+        StoredLiterals resolver = new StoredLiterals(context);
+        Map<Integer, TableDefinition> tables = new TreeMap<>(changed.tables());
+        tables.replaceAll(
+                (id, table) -> table.equals(original.tables().get(id)) ? table : resolver.resolveTable(table));
+        Map<Integer, ViewDefinition> views = new TreeMap<>(changed.views());
+        views.replaceAll((id, view) -> view.equals(original.views().get(id))
+                ? view
+                : new ViewDefinition(
+                        id,
+                        view.name(),
+                        view.materialized(),
+                        view.columnNames(),
+                        view.queryText(),
+                        resolver.resolvePlan(view.plan()),
+                        view.dependencyIds(),
+                        view.indexes(),
+                        view.fragments()));
+        return new Catalog(changed.version(), changed.nextId(), tables, views, changed.users(), changed.settings());
+    }
+
+    private TableDefinition resolveTable(TableDefinition table) {
+        return table.withColumns(table.columns().stream()
+                        .map(column -> column.defaultValue() == null
+                                ? column
+                                : column.withDefault(resolveExpression(column.defaultValue())))
+                        .toList())
+                .withChecks(table.checks().stream()
+                        .map(check ->
+                                new TableDefinition.CheckConstraint(check.name(), resolveExpression(check.predicate())))
+                        .toList());
+    }
+
+    private Plan resolvePlan(Plan plan) {
+        return Plans.mapNode(plan, this::resolvePlan, this::resolveExpression);
+    }
+
+    private Expression resolveExpression(Expression expression) {
+        return Expressions.rewrite(
+                expression, node -> isZonedLiteral(node) ? Expressions.bindContext(node, context) : node);
+    }
+
+    private static boolean isZonedLiteral(Expression node) {
+        return node instanceof Expression.Call call
+                && call.type().kind() == TypeKind.TIMESTAMPTZ
+                && call.arguments().size() == 2
+                && call.arguments().getFirst() instanceof Constant text
+                && text.value() instanceof String
+                && call.arguments().getLast().equals(Intrinsics.TIME_ZONE);
+    }
+}
