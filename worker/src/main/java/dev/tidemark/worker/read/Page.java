@@ -94,7 +94,7 @@ final class Page {
     void addAdditiveRow(Row row, long diff, int keyWidth) {
         if (storedSelector == null) {
             ReadSpec.StoredAccumulation stored =
-                    Objects.requireNonNull(ReadPath.findStoredAccumulation(request.spec()));
+                    Objects.requireNonNull(ReadPathSelector.findStoredAccumulation(request.spec()));
             storedSelector = RowSelector.compile(stored.condition(), stored.filter());
         }
         scannedRowCount++;

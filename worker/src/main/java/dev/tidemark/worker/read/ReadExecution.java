@@ -15,12 +15,14 @@ final class ReadExecution {
     private final ReplicaLookup replicas;
     private final WorkerProtocol.ReadRequest request;
     private final Page page;
+    private final ReadPathSelector pathSelector;
     private final Deque<WorkerProtocol.PartitionCursor> unfinished;
 
     ReadExecution(ReplicaLookup replicas, WorkerProtocol.ReadRequest request) {
         this.replicas = replicas;
         this.request = request;
         this.page = new Page(request);
+        this.pathSelector = new ReadPathSelector(request.spec());
         this.unfinished = new ArrayDeque<>(request.partitions());
     }
 
@@ -72,12 +74,8 @@ final class ReadExecution {
     private ReadPath selectPath(
             PartitionReplica replica, StoredTable table, long timestamp, @Nullable PageToken token) {
         int partitionCount = replicas.getPartitionCount();
-        ReadPath path = ReadPath.select(
-                table,
-                request.spec(),
-                timestamp,
-                token,
-                key -> Topology.getPartition(key, partitionCount) == replica.getPartition());
+        ReadPath path = pathSelector.selectPath(
+                table, timestamp, token, key -> Topology.getPartition(key, partitionCount) == replica.getPartition());
         if (path == null) {
             throw ReadRefusal.createUnavailable("the index or accumulation of the page token is not built here");
         }

@@ -93,7 +93,7 @@ public final class ReadService implements AutoCloseable {
         boolean isLookUp = isFirstPage
                 && (keyCount > 0
                         || request.afterTimestamp() != null
-                        || ReadPath.findStoredAccumulation(request.spec()) != null);
+                        || ReadPathSelector.findStoredAccumulation(request.spec()) != null);
         enqueue(isLookUp ? lookUpPool : scanPool, response, () -> {
             execution.runTimeSlice(PAGE_SLICE_NANOS);
             completeRead(execution, response);

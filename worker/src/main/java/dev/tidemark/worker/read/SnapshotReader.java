@@ -24,6 +24,11 @@ final class SnapshotReader {
     private long rangeRowCount;
     private @Nullable Row boundaryRow;
 
+    /** Reads the part {@code remaining} of {@code range}, and returns the position at which the page ended, if it did. */
+    private interface RangeReader {
+        byte @Nullable [] readRange(KeyRange remaining, KeyRange range);
+    }
+
     SnapshotReader(StoredTable table, ReadPath path, Page page) {
         this.table = table;
         this.path = path;
@@ -35,7 +40,18 @@ final class SnapshotReader {
     /** Continues at {@code token}, and returns the next token, or null if the partition is finished. */
     @Nullable
     PageToken read(@Nullable PageToken token) {
-        boolean isDescending = path.order() != null && path.order().isDescending();
+        if (path.isPointLookUp()) {
+            return readRanges(token, false, this::lookUpRow);
+        }
+        if (path.order() != null && path.order().isDescending()) {
+            return readRanges(token, true, this::scanDescending);
+        }
+        try (RangeScan scan = path.source().getKeyspace().openScan(timestamp)) {
+            return readRanges(token, false, (remaining, range) -> scanAscending(scan, remaining, range));
+        }
+    }
+
+    private @Nullable PageToken readRanges(@Nullable PageToken token, boolean isDescending, RangeReader reader) {
         KeyRange remainder = KeyRange.ALL;
         if (token != null) {
             remainder = isDescending
@@ -49,7 +65,7 @@ final class SnapshotReader {
             if (remaining.isEmpty()) {
                 continue;
             }
-            byte[] position = isDescending ? scanDescending(remaining, range) : readAscending(remaining, range);
+            byte[] position = reader.readRange(remaining, range);
             if (position != null) {
                 return new PageToken(path.source().getId(), Bytes.wrap(position), rangeRowCount, boundaryRow);
             }
@@ -59,29 +75,26 @@ final class SnapshotReader {
         return null;
     }
 
-    private byte @Nullable [] readAscending(KeyRange remaining, KeyRange range) {
-        byte[] lowerKey = remaining.lower().getArray();
+    private byte @Nullable [] lookUpRow(KeyRange remaining, KeyRange range) {
         if (!page.tryVisit()) {
-            return lowerKey;
+            return remaining.lower().getArray();
         }
-        if (path.isPointLookUp()) {
-            byte[] encoded = rows.get(lowerKey);
-            if (encoded != null) {
-                addRow(encoded, range);
-            }
-            return null;
+        byte[] encoded = rows.get(remaining.lower().getArray());
+        if (encoded != null) {
+            addRow(encoded, range);
         }
-        try (RangeScan scan =
-                path.source().getKeyspace().openScan(lowerKey, remaining.upper().getArray(), timestamp)) {
-            boolean isFirst = true;
-            for (Cursor entry = scan.next(); entry != null; entry = scan.next()) {
-                if (!isFirst && !page.tryVisit()) {
-                    return entry.copyKey();
-                }
-                isFirst = false;
-                if (!entry.isTombstone() && !addRow(fetchRow(entry), range)) {
-                    break;
-                }
+        return null;
+    }
+
+    private byte @Nullable [] scanAscending(RangeScan scan, KeyRange remaining, KeyRange range) {
+        if (!page.tryVisit()) {
+            return remaining.lower().getArray();
+        }
+        Cursor entry = scan.startRange(remaining.lower(), remaining.upper());
+        while (entry != null && (entry.isTombstone() || addRow(fetchRow(entry), range))) {
+            entry = scan.next();
+            if (entry != null && !page.tryVisit()) {
+                return entry.copyKey();
             }
         }
         return null;

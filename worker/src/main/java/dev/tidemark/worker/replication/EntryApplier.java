@@ -5,28 +5,40 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.worker.partition.PartitionReplica;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Applies log entries to the replicas that lack them, and reports the topologies that they carry. */
 public record EntryApplier(Consumer<Topology> topologyListener) {
+    /** About a millisecond of work. Below it, waking other threads costs more than it saves. */
+    private static final int MIN_PARALLEL_BYTES = 32 << 10;
+
     void applyEntry(LogEntry entry, List<PartitionReplica> replicas) {
         List<ControlRecord> controlRecords = LogFormat.decodeControl(entry.control());
-        for (PartitionReplica replica : replicas) {
-            if (replica.getAppliedTimestamp() < entry.lastTimestamp()) {
-                replica.checkpointIfDue();
-                replica.startEntry(entry, controlRecords);
-            }
+        List<PartitionReplica> pending = new ArrayList<>(replicas);
+        pending.removeIf(replica -> replica.getAppliedTimestamp() >= entry.lastTimestamp());
+        pending.forEach(PartitionReplica::checkpointIfDue);
+        if (hasManyChanges(entry, controlRecords)) {
+            pending.parallelStream().forEach(replica -> replica.startEntry(entry, controlRecords));
+        } else {
+            pending.forEach(replica -> replica.startEntry(entry, controlRecords));
         }
-        for (PartitionReplica replica : replicas) {
-            if (replica.getAppliedTimestamp() < entry.lastTimestamp()) {
-                replica.finishEntry(entry, controlRecords);
-            }
-        }
+        pending.forEach(replica -> replica.finishEntry(entry, controlRecords));
         for (ControlRecord record : controlRecords) {
             if (record instanceof ControlRecord.TopologyChanged changed) {
                 topologyListener.accept(changed.topology());
             }
         }
+    }
+
+    /** Staged chunks do not count, because applying them only queues them. */
+    private static boolean hasManyChanges(LogEntry entry, List<ControlRecord> controlRecords) {
+        long byteCount = 0;
+        for (LogEntry.Section section : entry.sections()) {
+            byteCount += section.data().getLength();
+        }
+        return byteCount >= MIN_PARALLEL_BYTES
+                && controlRecords.stream().noneMatch(ControlRecord.ChunkAppended.class::isInstance);
     }
 }

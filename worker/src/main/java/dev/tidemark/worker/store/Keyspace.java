@@ -73,15 +73,10 @@ public final class Keyspace {
         return new Snapshot(layers, options.kind(), timestamp);
     }
 
-    /** Starts an ascending scan of the keys from {@code lowerKey}, inclusive, to {@code upperKey}, exclusive. */
-    public RangeScan openScan(byte[] lowerKey, byte[] upperKey, long timestamp) {
+    public RangeScan openScan(long timestamp) {
         boolean tracksDeletions = options.kind() instanceof ValueKind.Replacing;
         return new RangeScan(
-                openSnapshot(timestamp),
-                lowerKey,
-                upperKey,
-                deletedRange,
-                range -> deletedRange = tracksDeletions ? range : null);
+                openSnapshot(timestamp), deletedRange, range -> deletedRange = tracksDeletions ? range : null);
     }
 
     /** Sets {@code key} to {@code value}, or deletes it if that is null. Apply thread only. */

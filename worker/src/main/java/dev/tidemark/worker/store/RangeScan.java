@@ -5,89 +5,108 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An ascending scan that learns to skip tombstones. Not thread-safe.
+ * Scans ascending key ranges, and learns to skip tombstones. Not thread-safe.
  *
  * <p>A table that is used as a queue, or whose oldest rows expire, is scanned again and again from a point that precedes
- * millions of tombstones, which must be kept until {@code since} passes them. A scan that starts with many tombstones
- * reports that {@link DeletedRange}. Within it, later scans read only the layers that were written afterwards. The fact
+ * millions of tombstones, which must be kept until {@code since} passes them. A range that starts with many tombstones is
+ * reported as a {@link DeletedRange}. Within it, later scans read only the layers that were written afterwards. The fact
  * concerns a fixed timestamp, so writes never have to invalidate it.
  */
 public final class RangeScan implements AutoCloseable {
     private static final int MIN_REPORTED_TOMBSTONES = 256;
 
     private final Snapshot snapshot;
-    private final Bytes lowerKey;
-    private final byte[] upperKey;
     private final @Nullable DeletedRange knownRange;
     private final Consumer<DeletedRange> listener;
+    private final Cursor allLayers;
     private Cursor cursor;
-    /** While the scan is within {@link #knownRange}, the key at which it must return to all layers. */
+    private boolean hasEntry;
+    private boolean hasSought;
+    /** While {@link #cursor} omits the layers that {@link #knownRange} covers, the key at which that range ends. */
     private byte @Nullable [] resumeKey;
 
-    private boolean started;
-    private boolean foundValue;
-    private boolean finished;
+    private Bytes lowerKey = Bytes.EMPTY;
+    private byte[] upperKey = Cursor.NO_BYTES;
+    /** The number of entries of the current range if all of them were tombstones, and otherwise negative. */
     private long leadingTombstoneCount;
 
-    RangeScan(
-            Snapshot snapshot,
-            byte[] lowerKey,
-            byte[] upperKey,
-            @Nullable DeletedRange knownRange,
-            Consumer<DeletedRange> listener) {
+    RangeScan(Snapshot snapshot, @Nullable DeletedRange knownRange, Consumer<DeletedRange> listener) {
         this.snapshot = snapshot;
-        this.lowerKey = Bytes.wrap(lowerKey);
-        this.upperKey = upperKey;
         this.knownRange = knownRange;
         this.listener = listener;
-        if (knownRange != null && knownRange.appliesTo(this.lowerKey, snapshot.getTimestamp())) {
-            resumeKey = knownRange.upperKey().getArray();
-            cursor = snapshot.openCursorAfter(knownRange.timestamp());
-        } else {
-            cursor = snapshot.openCursor();
-        }
+        this.allLayers = snapshot.openCursor();
+        this.cursor = allLayers;
     }
 
-    /** Returns a cursor at the next entry, which may be a tombstone, or null after the last. */
+    /**
+     * Starts the range from {@code lower}, inclusive, to {@code upper}, exclusive, which follows all earlier ranges.
+     *
+     * @return a cursor at its first entry, which may be a tombstone, or null if it is empty
+     */
+    public @Nullable Cursor startRange(Bytes lower, Bytes upper) {
+        finishLeadingTombstones();
+        leadingTombstoneCount = 0;
+        lowerKey = lower;
+        upperKey = upper.getArray();
+        // Among many look-ups, the entry that ended the previous range often shows that this one is empty.
+        boolean isPositioned =
+                hasSought && resumeKey == null && (!hasEntry || cursor.compareKey(lower.getArray()) >= 0);
+        if (!isPositioned) {
+            resumeKey = null;
+            cursor = allLayers;
+            if (knownRange != null && knownRange.appliesTo(lower, snapshot.getTimestamp())) {
+                resumeKey = knownRange.upperKey().getArray();
+                cursor = snapshot.openCursorAfter(knownRange.timestamp());
+            }
+            hasEntry = cursor.seek(lower.getArray());
+            hasSought = true;
+        }
+        return visitEntry();
+    }
+
+    /** Returns a cursor at the next entry of the range, or null after the last. */
     public @Nullable Cursor next() {
-        boolean found = started ? cursor.next() : cursor.seek(lowerKey.getArray());
-        started = true;
-        if (resumeKey != null && (!found || cursor.compareKey(resumeKey) >= 0)) {
-            cursor = snapshot.openCursor();
-            found = cursor.seek(resumeKey);
+        hasEntry = cursor.next();
+        return visitEntry();
+    }
+
+    @Override
+    public void close() {
+        finishLeadingTombstones();
+    }
+
+    private @Nullable Cursor visitEntry() {
+        if (resumeKey != null && (!hasEntry || cursor.compareKey(resumeKey) >= 0)) {
+            cursor = allLayers;
+            hasEntry = cursor.seek(resumeKey);
             resumeKey = null;
         }
-        if (!found || cursor.compareKey(upperKey) >= 0) {
-            finished = true;
+        if (!isInRange()) {
             return null;
         }
-        if (!foundValue) {
+        if (leadingTombstoneCount >= 0) {
             if (cursor.isTombstone()) {
                 leadingTombstoneCount++;
             } else {
-                reportDeletedRange();
-                foundValue = true;
+                finishLeadingTombstones();
             }
         }
         return cursor;
     }
 
-    @Override
-    public void close() {
-        if (!foundValue) {
-            reportDeletedRange();
-        }
+    private boolean isInRange() {
+        return hasEntry && cursor.compareKey(upperKey) < 0;
     }
 
-    private void reportDeletedRange() {
-        if (leadingTombstoneCount < MIN_REPORTED_TOMBSTONES) {
-            return;
+    private void finishLeadingTombstones() {
+        if (leadingTombstoneCount >= MIN_REPORTED_TOMBSTONES) {
+            boolean continuesPreviousPage = knownRange != null
+                    && knownRange.timestamp() == snapshot.getTimestamp()
+                    && knownRange.upperKey().equals(lowerKey);
+            Bytes start = knownRange != null && continuesPreviousPage ? knownRange.lowerKey() : lowerKey;
+            Bytes end = Bytes.wrap(isInRange() ? cursor.copyKey() : upperKey);
+            listener.accept(new DeletedRange(start, end, snapshot.getTimestamp()));
         }
-        boolean continuesPreviousPage = knownRange != null
-                && knownRange.timestamp() == snapshot.getTimestamp()
-                && knownRange.upperKey().equals(lowerKey);
-        Bytes start = knownRange != null && continuesPreviousPage ? knownRange.lowerKey() : lowerKey;
-        Bytes end = Bytes.wrap(finished ? upperKey : cursor.copyKey());
-        listener.accept(new DeletedRange(start, end, snapshot.getTimestamp()));
+        leadingTombstoneCount = -1;
     }
 }

@@ -26,6 +26,7 @@ public final class StoredTable implements DeltaTarget {
     private final TableDefinition definition;
     private final Keyspace rows;
     private final ChangeHistory history;
+    private final List<DeltaTarget> deltaTargets;
     private final List<DerivedKeyspace> derivedKeyspaces = new ArrayList<>();
 
     /** Binds {@code definition} to keyspaces. Those of earlier versions of the definition stay in use. */
@@ -38,6 +39,8 @@ public final class StoredTable implements DeltaTarget {
         if (!isAdditive()) {
             createDerivedKeyspaces(provider);
         }
+        deltaTargets = Stream.<DeltaTarget>concat(Stream.of(this), derivedKeyspaces.stream())
+                .toList();
     }
 
     public TableDefinition getDefinition() {
@@ -70,8 +73,7 @@ public final class StoredTable implements DeltaTarget {
 
     /** Returns the rows and the derived keyspaces. */
     public List<DeltaTarget> getDeltaTargets() {
-        return Stream.<DeltaTarget>concat(Stream.of(this), derivedKeyspaces.stream())
-                .toList();
+        return deltaTargets;
     }
 
     public boolean isAdditive() {

@@ -90,9 +90,10 @@ final class SortedRunRowStore implements RowStore {
 
     @Override
     public void scanRows(Consumer<byte[]> consumer) {
-        try (RangeScan scan = keyspace.openScan(
-                new byte[0], KeyCodec.getPrefixEnd(Bytes.EMPTY).getArray(), timestamp)) {
-            for (Cursor entry = scan.next(); entry != null; entry = scan.next()) {
+        try (RangeScan scan = keyspace.openScan(timestamp)) {
+            for (Cursor entry = scan.startRange(Bytes.EMPTY, KeyCodec.getPrefixEnd(Bytes.EMPTY));
+                    entry != null;
+                    entry = scan.next()) {
                 if (!entry.isTombstone()) {
                     consumer.accept(entry.copyValue());
                 }
