@@ -1,6 +1,8 @@
 package dev.tidemark.server;
 
+import dev.tidemark.core.SqlException;
 import dev.tidemark.server.admin.ClusterCommand;
+import dev.tidemark.server.backup.BackupCommand;
 import dev.tidemark.server.node.NodeCommand;
 import dev.tidemark.server.security.SecurityCommand;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            BackupCommand.class,
             SecurityCommand.class,
             TidemarkCommand.Workload.class
         })
@@ -40,6 +43,7 @@ public final class TidemarkCommand {
     private static int reportFailure(Exception failure) throws Exception {
         switch (failure) {
             case OperatorException explained -> System.err.println("tidemark: " + explained.getMessage());
+            case SqlException refusal -> System.err.println("tidemark: " + refusal.getMessage());
             case IOException _, UncheckedIOException _ -> System.err.println("tidemark: " + failure);
             default -> throw failure;
         }

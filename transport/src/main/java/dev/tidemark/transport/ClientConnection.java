@@ -10,9 +10,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ final class ClientConnection {
 
     private @Nullable Channel channel;
     private @Nullable FrameWriter frames;
+    private boolean resolving;
     private long nextCallId;
     private long nextConnectNanos = System.nanoTime();
     private String closeReason = "";
@@ -96,8 +99,8 @@ final class ClientConnection {
             writeCalls();
         } else if (System.nanoTime() - nextConnectNanos < 0) {
             failPendingCalls();
-        } else if (!unsentCalls.isEmpty()) {
-            connect();
+        } else if (!resolving && !unsentCalls.isEmpty()) {
+            resolveAndConnect();
         }
     }
 
@@ -123,8 +126,23 @@ final class ClientConnection {
         writer.flush();
     }
 
-    private void connect() {
-        ChannelFuture connecting = bootstrap.connect(route.host(), route.port());
+    /** Resolves the host on another thread, because a slow name server would stall the lane for all peers. */
+    private void resolveAndConnect() {
+        resolving = true;
+        CompletableFuture.supplyAsync(
+                        () -> new InetSocketAddress(route.host(), route.port()), Thread::startVirtualThread)
+                .thenAcceptAsync(this::connect, eventLoop);
+    }
+
+    private void connect(InetSocketAddress address) {
+        resolving = false;
+        if (address.isUnresolved()) {
+            closeReason = "cannot resolve " + route.host();
+            nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+            failPendingCalls();
+            return;
+        }
+        ChannelFuture connecting = bootstrap.connect(address);
         Channel created = connecting.channel();
         channel = created;
         closeReason = "the connection was closed";

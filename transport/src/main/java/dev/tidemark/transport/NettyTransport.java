@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * local address runs its handler on the calling thread.
  */
 public final class NettyTransport implements Transport, MeterBinder, AutoCloseable {
-    private static final long TIMER_TICK_MILLIS = 5;
+    private static final long TIMER_TICK_MILLIS = 20;
     private static final long PREAMBLE_TIMEOUT_MILLIS = 10_000;
 
     private final NodeAddress localAddress;
@@ -39,7 +39,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     private final HandlerRegistry registry = new HandlerRegistry();
     private final Bootstrap clientTemplate = new Bootstrap().channel(Sockets.getChannelType());
     private final HashedWheelTimer timer = new HashedWheelTimer(
-            new DefaultThreadFactory("rpc-timeout", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS, 2048, false);
+            new DefaultThreadFactory("rpc-timeout", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS, 512, false);
     private final List<LaneState> lanes;
     private volatile boolean closed;
 

@@ -25,10 +25,10 @@ public final class UnusedPorts {
         }
     }
 
-    private static boolean isUnused(int port) {
+    public static boolean isUnused(int port) {
         try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
             return socket.isBound();
-        } catch (IOException inUse) {
+        } catch (IOException | IllegalArgumentException unavailable) {
             return false;
         }
     }

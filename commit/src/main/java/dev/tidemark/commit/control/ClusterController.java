@@ -50,6 +50,9 @@ public final class ClusterController {
     /** When each gateway process was last heard of, or first seen as the owner of a stage. */
     private final Map<Long, Long> gatewayMillisByInstance = new HashMap<>();
 
+    /** When each hold of a reader that is no gateway was last renewed. */
+    private final TreeMap<Long, Long> holdMillisByTimestamp = new TreeMap<>();
+
     private boolean leading;
     private long leadingSinceMillis;
     private long lastTickMillis;
@@ -76,11 +79,16 @@ public final class ClusterController {
                 ControlProtocol.ASSIGN_ROLES,
                 request -> CompletableFuture.supplyAsync(() -> assignRoles(request), executor)
                         .thenCompose(proposal -> proposal.thenApply(result -> Empty.INSTANCE)));
+        transport.register(
+                ControlProtocol.GET_STATE, request -> CompletableFuture.supplyAsync(this::getStateAsLeader, executor));
+        transport.register(
+                ControlProtocol.HOLD_HISTORY,
+                timestamp -> CompletableFuture.supplyAsync(() -> holdHistory(timestamp), executor));
         executor.scheduleWithFixedDelay(this::tickOrHalt, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     Heartbeat.Response acceptHeartbeat(Heartbeat heartbeat) {
-        Topology topology = getTopologyAsLeader();
+        Topology topology = getStateAsLeader().topology();
         Membership.checkConfiguration(topology, heartbeat.node());
         receipts.put(heartbeat.node().id(), new Receipt(heartbeat, readMillis()));
         if (heartbeat.gateway() != null) {
@@ -95,7 +103,7 @@ public final class ClusterController {
     }
 
     ClusterReport createReport() {
-        Topology topology = getTopologyAsLeader();
+        Topology topology = getStateAsLeader().topology();
         NodeHealth health = assessHealth();
         return new ClusterReport(
                 topology,
@@ -107,7 +115,7 @@ public final class ClusterController {
 
     CompletableFuture<?> assignRoles(ControlProtocol.AssignRoles request) {
         boolean busy = !topologyChange.isDone();
-        Topology topology = getTopologyAsLeader();
+        Topology topology = getStateAsLeader().topology();
         NodeHealth health = assessHealth();
         if (busy || health.leadingMillis() < NodeReport.LIVENESS_TIMEOUT_MILLIS) {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the controller is not ready; retry");
@@ -118,6 +126,12 @@ public final class ClusterController {
                         topology, health, options.replicationFactor(), request.nodeId(), request.roles()),
                 topology.replicas());
         return topologyChange;
+    }
+
+    Empty holdHistory(long timestamp) {
+        getStateAsLeader();
+        holdMillisByTimestamp.put(timestamp, readMillis());
+        return Empty.INSTANCE;
     }
 
     void tick() {
@@ -215,18 +229,19 @@ public final class ClusterController {
     }
 
     private void advanceRetention(ClusterState state, NodeHealth health, long nowMillis) {
-        long oldestReadTimestamp = Long.MAX_VALUE;
+        holdMillisByTimestamp.values().removeIf(renewedMillis -> nowMillis - renewedMillis >= GATEWAY_TIMEOUT_MILLIS);
+        long oldestReadTimestamp = holdMillisByTimestamp.isEmpty() ? Long.MAX_VALUE : holdMillisByTimestamp.firstKey();
         for (NodeReport report : health.reports().values()) {
             GatewayStatus gateway = report.heartbeat().gateway();
             if (gateway != null && report.ageMillis() < GATEWAY_TIMEOUT_MILLIS) {
                 oldestReadTimestamp = Math.min(oldestReadTimestamp, gateway.oldestReadTimestamp());
             }
         }
-        boolean awaitsGateways = health.leadingMillis() < GATEWAY_TIMEOUT_MILLIS
-                && !state.topology().listNodes(Role.GATEWAY).stream().allMatch(node -> receipts.containsKey(node.id()));
+        // A new leader does not know the holds until their owners have had time to renew them.
+        boolean awaitsReaders = health.leadingMillis() < GATEWAY_TIMEOUT_MILLIS;
         RetentionAdvanced current = new RetentionAdvanced(state.since(), state.outcomesSince());
         RetentionAdvanced next = retention.computeNext(current, nowMillis, oldestReadTimestamp);
-        if (!awaitsGateways && !next.equals(current)) {
+        if (!awaitsReaders && !next.equals(current)) {
             log.propose(next);
         }
     }
@@ -239,14 +254,14 @@ public final class ClusterController {
         return new NodeHealth(reports, nowMillis - leadingSinceMillis, options.workerDownTimeout());
     }
 
-    private Topology getTopologyAsLeader() {
+    private ClusterState getStateAsLeader() {
         if (leading != log.isLeading()) {
             tick();
         }
         if (!leading) {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "this node is not the log leader");
         }
-        return log.getState().topology();
+        return log.getState();
     }
 
     private long readMillis() {

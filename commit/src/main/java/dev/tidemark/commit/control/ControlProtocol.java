@@ -1,5 +1,6 @@
 package dev.tidemark.commit.control;
 
+import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
@@ -17,6 +18,14 @@ public final class ControlProtocol {
     /** Fails with a {@code SqlException} if the cluster would be left with too few workers or log replicas. */
     public static final Endpoint<AssignRoles, Empty> ASSIGN_ROLES =
             Endpoint.of("control.assign-roles", Lane.CONTROL, AssignRoles.class, Empty.class);
+
+    /** Returns the replicated state as the leader has applied it. */
+    public static final Endpoint<Empty, ClusterState> GET_STATE =
+            Endpoint.of("control.get-state", Lane.BULK, Empty.class, ClusterState.class);
+
+    /** Keeps the given timestamp readable for some seconds, for a reader that is no gateway and sends no heartbeats. */
+    public static final Endpoint<Long, Empty> HOLD_HISTORY =
+            Endpoint.of("control.hold-history", Lane.CONTROL, Long.class, Empty.class);
 
     private ControlProtocol() {}
 

@@ -106,6 +106,19 @@ class ClusterControllerTest {
     }
 
     @Test
+    void keepsHistoryForABackupWhileItRenewsItsHold() {
+        SimulatedCluster cluster = startCluster(3, 3);
+        long backupTimestamp = cluster.getState().lastTimestamp();
+        for (int renewal = 0; renewal < 10; renewal++) {
+            cluster.controller.holdHistory(backupTimestamp);
+            cluster.runFor(ofSeconds(3));
+        }
+        assertThat(cluster.getState().since()).isEqualTo(backupTimestamp);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.getState().since()).isGreaterThan(backupTimestamp);
+    }
+
+    @Test
     void keepsOutcomesThroughAJumpOfTheWallClock() {
         SimulatedCluster cluster = startCluster(3, 3);
         long commitTimestamp = cluster.getState().lastTimestamp();

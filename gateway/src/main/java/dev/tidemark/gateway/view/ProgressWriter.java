@@ -1,5 +1,9 @@
 package dev.tidemark.gateway.view;
 
+import static dev.tidemark.gateway.coordinator.SystemWrites.NO_ROW;
+import static dev.tidemark.gateway.coordinator.SystemWrites.compileWrite;
+import static dev.tidemark.gateway.coordinator.SystemWrites.createWholeRow;
+
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
@@ -9,12 +13,9 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.source.UpdateCursor;
-import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.coordinator.Statement;
-import dev.tidemark.gateway.coordinator.Step;
-import dev.tidemark.gateway.coordinator.Transaction;
-import dev.tidemark.gateway.coordinator.TransactionOptions;
+import dev.tidemark.gateway.coordinator.SystemWrites;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -23,13 +24,11 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.view.LinearPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.function.Function;
 
 /** Commits compare-and-set writes of {@link SystemTables#VIEW_PROGRESS}, as ordinary transactions. One thread uses it. */
 final class ProgressWriter {
@@ -38,7 +37,6 @@ final class ProgressWriter {
     private static final Expression EXPECTED = new Expression.Parameter(1, SqlType.INT8);
     private static final Expression NEW_ROW =
             new Expression.Tuple(List.of(KEY, new Expression.Parameter(2, SqlType.INT8)), SqlType.RECORD);
-    private static final Expression NO_ROW = new Expression.Constant(null, SqlType.RECORD);
 
     private static final ExecutablePlan INSERT =
             compileWrite(new Plan.Values(List.of(List.of()), List.of()), NO_ROW, NEW_ROW, TABLE.id(), Catalog.INITIAL);
@@ -67,12 +65,8 @@ final class ProgressWriter {
 
     /** Like {@link #compareAndSet}, and adds {@code additiveRows} to the table {@code tableId} in the same transaction. */
     void commitRows(int tableId, UpdateCursor additiveRows, OptionalLong expected, long timestamp) {
-        Function<Catalog, ExecutablePlan> planner = catalog -> {
-            Plan input = new Plan.Input(catalog.getTable(tableId).getColumnTypes());
-            return compileWrite(input, NO_ROW, createWholeRow(input.types()), tableId, catalog);
-        };
         commitStatements(List.of(
-                new Statement(planner, StatementContext.EMPTY, additiveRows),
+                SystemWrites.createInsertion(tableId, additiveRows),
                 createStatement(expected.isPresent() ? UPDATE : INSERT, tableId, expected, timestamp)));
     }
 
@@ -81,18 +75,8 @@ final class ProgressWriter {
     }
 
     private void commitStatements(List<Statement> statements) {
-        List<Step> steps = statements.stream()
-                .map(statement -> new Step(statement, null, false))
-                .toList();
-        try (Transaction transaction =
-                coordinator.begin(new TransactionOptions(null, null, false, (_, _) -> List.of()))) {
-            CommitReport report =
-                    transaction.commit(steps, new TransactionId.Session(sessionId, ++transactionCount), cancellation);
-            report.results().forEach(result -> result.rows().close());
-            if (report.error() != null) {
-                throw report.error().toException();
-            }
-        }
+        SystemWrites.commitStatements(
+                coordinator, statements, new TransactionId.Session(sessionId, ++transactionCount), cancellation);
     }
 
     private static Statement createStatement(ExecutablePlan plan, int key, OptionalLong expected, long timestamp) {
@@ -117,15 +101,5 @@ final class ProgressWriter {
                 List.of(newRow),
                 new Expression.Raise(lostRace, null, SqlType.RECORD));
         return compileWrite(scan, createWholeRow(scan.types()), checkedRow, TABLE.id(), Catalog.INITIAL);
-    }
-
-    private static Expression createWholeRow(List<SqlType> types) {
-        return new Expression.Tuple(LinearPlan.createColumns(types), SqlType.RECORD);
-    }
-
-    private static ExecutablePlan compileWrite(
-            Plan source, Expression oldRow, Expression newRow, int tableId, Catalog catalog) {
-        return ExecutablePlan.compile(
-                new StatementPlan.Write(new Plan.Project(source, List.of(oldRow, newRow, NO_ROW)), tableId), catalog);
     }
 }

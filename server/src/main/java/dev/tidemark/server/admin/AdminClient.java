@@ -1,12 +1,19 @@
 package dev.tidemark.server.admin;
 
 import com.google.common.base.Throwables;
+import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.control.ClusterReport;
 import dev.tidemark.commit.control.ControlProtocol;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.gateway.coordinator.ClusterCoordinator;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.Polling;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.node.NodeStatus;
@@ -14,6 +21,7 @@ import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.NettyTransport;
 import dev.tidemark.transport.NodeAddress;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +40,7 @@ public final class AdminClient implements AutoCloseable {
     private static final long FIRST_CALL_TIMEOUT_MILLIS = 2_500;
 
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(15);
+    private static final int OWN_NODE_ID = 0;
     private static final NodeAddress OWN_ADDRESS = new NodeAddress("admin", 0);
 
     private final NettyTransport transport;
@@ -72,6 +81,32 @@ public final class AdminClient implements AutoCloseable {
 
     public ClusterReport getReport() {
         return callLeader(ControlProtocol.GET_REPORT, Empty.INSTANCE);
+    }
+
+    public ClusterState getState() {
+        return callLeader(ControlProtocol.GET_STATE, Empty.INSTANCE);
+    }
+
+    /** Renews the hold on {@code timestamp} in the background. A lost renewal is made up for by the next. */
+    public void holdHistory(long timestamp) {
+        leader.call(ControlProtocol.HOLD_HISTORY, timestamp, NODE_TIMEOUT_MILLIS);
+    }
+
+    /** Records that {@code allocatedCount} values of a sequence that no gateway uses yet have been handed out. */
+    public void advanceSequence(int sequenceId, long allocatedCount) {
+        SequencerRequest request =
+                new SequencerRequest.Propose(new ControlRecord.SequenceAdvanced(sequenceId, allocatedCount));
+        if (!Polling.waitUntil(
+                LEADER_TIMEOUT,
+                () -> callLeader(SequencerProtocol.SUBMIT, request) instanceof SequencerResponse.Done)) {
+            throw new OperatorException("the log leader does not advance sequence %d", sequenceId);
+        }
+    }
+
+    /** Returns a coordinator that runs in this process. Fails if the cluster has no leader. */
+    public ClusterCoordinator createCoordinator() {
+        getReport();
+        return new ClusterCoordinator(OWN_NODE_ID, transport, leader, new SimpleMeterRegistry());
     }
 
     public void assignRoles(int nodeId, Set<Topology.Role> roles) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that select a cluster on this machine or on separate machines. */
-final class ClusterTarget extends LocalTarget {
+public final class ClusterTarget extends LocalTarget {
     @Option(
             names = "--config",
             paramLabel = "FILE",
@@ -27,7 +27,7 @@ final class ClusterTarget extends LocalTarget {
         return configFile == null;
     }
 
-    AdminClient connect() {
+    public AdminClient connect() {
         return new AdminClient(
                 () -> configFile == null ? getCluster().getNodes().getFirst().loadConfig() : loadConfig(null));
     }

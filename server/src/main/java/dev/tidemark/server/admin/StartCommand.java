@@ -76,21 +76,27 @@ final class StartCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
         LocalCluster cluster = target.getCluster();
+        List<LocalNode> runningNodes;
         try (ProcessLock _ =
                 ProcessLock.acquire(cluster.getDirectory().resolve("run").resolve("start.lock"), LOCK_TIMEOUT)) {
             configureCluster(cluster);
+            try (LocalSupervisor supervisor = new LocalSupervisor(cluster)) {
+                runningNodes = supervisor.launchStoppedNodes(
+                        nodeIds.isEmpty()
+                                ? cluster.getNodes()
+                                : nodeIds.stream()
+                                        .distinct()
+                                        .map(cluster::getNode)
+                                        .toList());
+            }
         }
-        List<LocalNode> nodes = nodeIds.isEmpty()
-                ? cluster.getNodes()
-                : nodeIds.stream().distinct().map(cluster::getNode).toList();
-        try (LocalSupervisor supervisor = new LocalSupervisor(cluster)) {
-            List<LocalNode> runningNodes = supervisor.launchStoppedNodes(nodes);
-            if (!skipsWait) {
+        if (!skipsWait) {
+            try (LocalSupervisor supervisor = new LocalSupervisor(cluster)) {
                 supervisor.waitUntilStarted(runningNodes);
                 System.err.print(NodeSummary.formatTable(supervisor.getClient().describeNodes(cluster.getNodes())));
             }
         }
-        if (nodes.getFirst().loadConfig().security() != null) {
+        if (cluster.getNodes().getFirst().loadConfig().security() != null) {
             System.err.println(
                     "The initial password is in " + cluster.getCredentials().getPasswordFile());
         }

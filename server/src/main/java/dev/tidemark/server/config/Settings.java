@@ -30,6 +30,9 @@ public final class Settings {
 
     private final Map<Setting, String> values = new EnumMap<>(Setting.class);
 
+    /** For the values that come from a file, the directory to which a path in them is relative. */
+    private final Map<Setting, Path> baseDirectories = new EnumMap<>(Setting.class);
+
     /** Reads a UTF-8 file in the Java properties format. */
     public static Settings load(Path file) {
         Properties properties = new Properties();
@@ -42,6 +45,7 @@ public final class Settings {
         properties
                 .stringPropertyNames()
                 .forEach(key -> settings.set(Setting.parseKey(key), properties.getProperty(key)));
+        settings.values.keySet().forEach(setting -> settings.baseDirectories.put(setting, file.resolveSibling(".")));
         return settings;
     }
 
@@ -55,6 +59,7 @@ public final class Settings {
 
     /** Sets {@code setting} to the text of {@code value}, or of its elements if it is a collection. */
     public Settings set(Setting setting, Object value) {
+        baseDirectories.remove(setting);
         values.put(
                 setting,
                 value instanceof Collection<?> elements
@@ -95,7 +100,13 @@ public final class Settings {
     @Nullable
     Path findPath(Setting setting) {
         String text = getText(setting);
-        return text.isEmpty() ? null : Path.of(text).toAbsolutePath();
+        return text.isEmpty()
+                ? null
+                : baseDirectories
+                        .getOrDefault(setting, Path.of(""))
+                        .resolve(text)
+                        .toAbsolutePath()
+                        .normalize();
     }
 
     /** Converts each element with {@code parser}, which throws {@link IllegalArgumentException} to reject one. */

@@ -8,6 +8,7 @@ import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.security.Credentials;
 import dev.tidemark.server.security.SecurityDirectory;
 import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.UnusedPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,12 +100,14 @@ public final class LocalCluster {
     /** Writes the configuration of a new cluster with one node for each element of {@code layout}. */
     public void create(List<Set<Role>> layout, int basePort, boolean secure, List<SettingOverride> overrides)
             throws IOException, GeneralSecurityException {
+        checkPortsUnused(basePort, layout.size());
         List<NodeAddress> logReplicas = IntStream.rangeClosed(1, layout.size())
                 .filter(id -> layout.get(id - 1).contains(Role.LOG))
                 .mapToObj(id -> new NodeAddress(HOST, getSqlPort(basePort, id) + 1))
                 .toList();
         String clusterName = "local-" + UUID.randomUUID();
-        Object securityPath = secure ? getCredentials().addHost(HOST).path() : "";
+        Object securityPath =
+                secure ? makeRelative(getCredentials().addHost(HOST).path()) : "";
         Map<LocalNode, Settings> files = new LinkedHashMap<>();
         for (int id = 1; id <= layout.size(); id++) {
             LocalNode node = new LocalNode(directory, id);
@@ -146,6 +149,7 @@ public final class LocalCluster {
 
     /** Defines node {@code id} with the settings and the size of the first node. */
     public LocalNode addNode(int id, Set<Role> roles) throws IOException {
+        checkPortsUnused(getSqlPort(getBasePort(), id), 1);
         LocalNode template = getNodes().getFirst();
         LocalNode node = new LocalNode(directory, id);
         Settings settings = identifyNode(Settings.load(template.getConfigFile()), node, roles, getBasePort())
@@ -186,15 +190,29 @@ public final class LocalCluster {
         }
     }
 
-    private static Settings identifyNode(Settings settings, LocalNode node, Set<Role> roles, int basePort) {
+    private Settings identifyNode(Settings settings, LocalNode node, Set<Role> roles, int basePort) {
         int sqlPort = getSqlPort(basePort, node.id());
         return settings.set(Setting.ID, node.id())
                 .set(Setting.ROLES, NodeConfig.formatRoles(roles))
-                .set(Setting.DATA_DIR, node.getDataDirectory())
-                .set(Setting.PID_FILE, node.getPidFile())
+                .set(Setting.DATA_DIR, makeRelative(node.getDataDirectory()))
+                .set(Setting.PID_FILE, makeRelative(node.getPidFile()))
                 .set(Setting.SQL_PORT, sqlPort)
                 .set(Setting.RPC_PORT, sqlPort + 1)
                 .set(Setting.HTTP_PORT, sqlPort + 2);
+    }
+
+    /** Paths in the configuration are relative, so that a moved or copied cluster uses its own files. */
+    private Path makeRelative(Path path) {
+        return directory.resolve("conf").relativize(path);
+    }
+
+    private static void checkPortsUnused(int firstPort, int nodeCount) {
+        for (int port = firstPort; port < firstPort + nodeCount * PORTS_PER_NODE; port++) {
+            if (!UnusedPorts.isUnused(port)) {
+                throw new OperatorException(
+                        "port %d is not available; stop the process that uses it or choose another --base-port", port);
+            }
+        }
     }
 
     private static int getSqlPort(int basePort, int id) {

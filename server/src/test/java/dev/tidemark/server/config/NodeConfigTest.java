@@ -48,6 +48,15 @@ class NodeConfigTest {
     }
 
     @Test
+    void resolvesPathsAgainstTheDirectoryOfTheirSource() throws IOException {
+        Path file = directory.resolve("conf/node.properties");
+        TestSettings.create(Path.of("../data")).save(file);
+        NodeConfig config = NodeConfig.parse(Settings.load(file).set(Setting.PID_FILE, "node.pid"));
+        assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
+        assertThat(config.pidFile()).isEqualTo(Path.of("node.pid").toAbsolutePath());
+    }
+
+    @Test
     void acceptsTheSampleConfiguration() {
         NodeConfig config = NodeConfig.parse(Settings.load(Path.of("../config/node.properties")));
         assertThat(config.initialLogReplicas()).hasSize(3).contains(config.address());

@@ -1,0 +1,57 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.view.LinearPlan;
+import java.util.List;
+import java.util.function.Function;
+
+/** Builds and commits the writes that the system makes by itself, without SQL text, defaults or CHECK constraints. */
+public final class SystemWrites {
+    public static final Expression NO_ROW = new Expression.Constant(null, SqlType.RECORD);
+
+    private SystemWrites() {}
+
+    /** Returns a statement that inserts {@code rows}, which have all columns of the table. */
+    public static Statement createInsertion(int tableId, UpdateCursor rows) {
+        Function<Catalog, ExecutablePlan> planner = catalog -> {
+            Plan input = new Plan.Input(catalog.getTable(tableId).getColumnTypes());
+            return compileWrite(input, NO_ROW, createWholeRow(input.types()), tableId, catalog);
+        };
+        return new Statement(planner, StatementContext.EMPTY, rows);
+    }
+
+    /** Commits {@code statements} as one transaction, or throws the error. */
+    public static void commitStatements(
+            Coordinator coordinator, List<Statement> statements, TransactionId id, Cancellation cancellation) {
+        List<Step> steps = statements.stream()
+                .map(statement -> new Step(statement, null, false))
+                .toList();
+        try (Transaction transaction =
+                coordinator.begin(new TransactionOptions(null, null, false, (_, _) -> List.of()))) {
+            CommitReport report = transaction.commit(steps, id, cancellation);
+            report.results().forEach(result -> result.rows().close());
+            if (report.error() != null) {
+                throw report.error().toException();
+            }
+        }
+    }
+
+    public static Expression createWholeRow(List<SqlType> types) {
+        return new Expression.Tuple(LinearPlan.createColumns(types), SqlType.RECORD);
+    }
+
+    public static ExecutablePlan compileWrite(
+            Plan source, Expression oldRow, Expression newRow, int tableId, Catalog catalog) {
+        return ExecutablePlan.compile(
+                new StatementPlan.Write(new Plan.Project(source, List.of(oldRow, newRow, NO_ROW)), tableId), catalog);
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tidemark.server.backup;
+
+import dev.tidemark.gateway.coordinator.ClusterCoordinator;
+import dev.tidemark.server.AtomicFiles;
+import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.admin.AdminClient;
+import dev.tidemark.server.admin.ClusterTarget;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code tidemark backup}. */
+@Command(name = "backup", description = "Save a running cluster at one timestamp, and restore it into another.")
+public final class BackupCommand {
+    @Command(name = "create", description = "Write all tables, views and users to a new file.")
+    void createBackup(@Mixin ClusterTarget target, @Parameters(paramLabel = "FILE") Path file) throws IOException {
+        if (Files.exists(file)) {
+            throw new OperatorException("%s exists; choose another name or delete it", file);
+        }
+        try (AdminClient client = target.connect();
+                ClusterCoordinator coordinator = client.createCoordinator();
+                Snapshot snapshot = new Snapshot(client, coordinator)) {
+            AtomicFiles.write(file, stream -> {
+                DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream));
+                BackupFile.writeHeader(output, snapshot.getHeader());
+                Map<Integer, TableDigest> digests = snapshot.scanTables(rows -> BackupFile.writeRecord(output, rows));
+                BackupFile.writeRecord(output, new BackupRecord.Trailer(digests));
+                output.flush();
+            });
+        }
+        verifyBackup(file);
+    }
+
+    @Command(name = "verify", description = "Check that a backup file is complete and intact.")
+    void verifyBackup(@Parameters(paramLabel = "FILE") Path file) throws IOException {
+        System.out.printf(
+                "%s holds %s%n", file, BackupFile.readFile(file, _ -> {}).describe());
+    }
+
+    @Command(
+            name = "restore",
+            description = "Load a backup into a new cluster of any size, and compare its rows with the backup.")
+    void restoreBackup(@Mixin ClusterTarget target, @Parameters(paramLabel = "FILE") Path file) throws IOException {
+        try (AdminClient client = target.connect();
+                ClusterCoordinator coordinator = client.createCoordinator()) {
+            System.out.println("restored and verified "
+                    + new Restoration(client, coordinator).restoreFile(file).describe());
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tidemark.server.backup;
+
+import com.google.common.hash.Hashing;
+import dev.tidemark.core.codec.Codec;
+import dev.tidemark.server.OperatorException;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The format of a backup: a magic number and a version, and then each record after its length and CRC32C. */
+final class BackupFile {
+    private static final int MAGIC = 0x54444D42;
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_RECORD_BYTES = 256 << 20;
+    private static final Codec<BackupRecord> CODEC = Codec.of(BackupRecord.class);
+
+    private BackupFile() {}
+
+    static void writeHeader(DataOutputStream output, BackupRecord.Header header) throws IOException {
+        output.writeInt(MAGIC);
+        output.writeInt(FORMAT_VERSION);
+        writeRecord(output, header);
+    }
+
+    static void writeRecord(DataOutputStream output, BackupRecord record) throws IOException {
+        byte[] encoded = CODEC.encode(record);
+        output.writeInt(encoded.length);
+        output.writeInt(computeChecksum(encoded));
+        output.write(encoded);
+    }
+
+    /** Passes all rows to {@code consumer}, and fails unless the file is complete and they match its digests. */
+    static Summary readFile(Path file, Consumer<BackupRecord.Rows> consumer) throws IOException {
+        try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            checkContents(file, input.readInt() == MAGIC, "it is no Tidemark backup");
+            int version = input.readInt();
+            checkContents(
+                    file,
+                    version == FORMAT_VERSION,
+                    "it has format version " + version + ", which needs another release");
+            BackupRecord.Header header = (BackupRecord.Header) readRecord(file, input);
+            Map<Integer, TableDigest> digests = new HashMap<>();
+            header.listTables().forEach(table -> digests.put(table.id(), TableDigest.EMPTY));
+            BackupRecord record;
+            while ((record = readRecord(file, input)) instanceof BackupRecord.Rows rows) {
+                digests.computeIfPresent(rows.tableId(), (_, digest) -> digest.addRows(rows.rows()));
+                consumer.accept(rows);
+            }
+            checkContents(file, record.equals(new BackupRecord.Trailer(digests)), "its rows differ from its digests");
+            return new Summary(header, digests);
+        } catch (EOFException truncated) {
+            throw createError(file, "it is truncated");
+        }
+    }
+
+    private static BackupRecord readRecord(Path file, DataInputStream input) throws IOException {
+        int length = input.readInt();
+        int checksum = input.readInt();
+        checkContents(file, length > 0 && length <= MAX_RECORD_BYTES, "a record has an invalid length");
+        byte[] encoded = new byte[length];
+        input.readFully(encoded);
+        checkContents(file, computeChecksum(encoded) == checksum, "a record has a wrong checksum");
+        return CODEC.decode(encoded);
+    }
+
+    private static int computeChecksum(byte[] encoded) {
+        return Hashing.crc32c().hashBytes(encoded).asInt();
+    }
+
+    private static void checkContents(Path file, boolean condition, String problem) {
+        if (!condition) {
+            throw createError(file, problem);
+        }
+    }
+
+    private static OperatorException createError(Path file, String problem) {
+        return new OperatorException("cannot use the backup %s: %s", file, problem);
+    }
+
+    /** A backup without its rows. */
+    record Summary(BackupRecord.Header header, Map<Integer, TableDigest> digests) {
+        String describe() {
+            return "%,d rows of %d tables at timestamp %d"
+                    .formatted(
+                            digests.values().stream()
+                                    .mapToLong(TableDigest::rowCount)
+                                    .sum(),
+                            digests.size(),
+                            header.timestamp());
+        }
+    }
+}

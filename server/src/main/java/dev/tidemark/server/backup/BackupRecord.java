@@ -1,0 +1,28 @@
+package dev.tidemark.server.backup;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** One record of a backup file, which is a {@link Header}, any number of {@link Rows} and a {@link Trailer}. */
+public sealed interface BackupRecord {
+    /** {@code sequences} holds how many values of each sequence had been handed out. */
+    record Header(long timestamp, Catalog catalog, Map<Integer, Long> sequences) implements BackupRecord {
+        /** Returns the users' tables. All other stored tables are derived from them, except the outcomes. */
+        List<TableDefinition> listTables() {
+            return catalog.tables().values().stream()
+                    .filter(table -> table.kind() == TableKind.BASE)
+                    .sorted(Comparator.comparing(TableDefinition::name))
+                    .toList();
+        }
+    }
+
+    record Rows(int tableId, List<Row> rows) implements BackupRecord {}
+
+    /** {@code digests} has an entry for the id of each table. */
+    record Trailer(Map<Integer, TableDigest> digests) implements BackupRecord {}
+}
