@@ -37,10 +37,10 @@ final class BatchBuilder {
         lastTimestamp = Math.max(previousTimestamp, usedTimestamp);
     }
 
-    /** Returns a timestamp above all earlier ones, whatever the clock does. */
+    /** Returns a timestamp above all earlier ones, whatever the clock does. Those of one entry are consecutive. */
     long takeTimestamp() {
+        lastTimestamp = hasTimestamp ? lastTimestamp + 1 : Math.max(lastTimestamp + 1, clock.getWallMicros());
         hasTimestamp = true;
-        lastTimestamp = Math.max(lastTimestamp + 1, clock.getWallMicros());
         return lastTimestamp;
     }
 

@@ -26,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  * none for 19 times as long, so that they take at most 5% of the time.
  */
 final class Reservations {
-    static final long MAX_TIMEOUT_MICROS = 100_000;
+    static final long MAX_TIMEOUT_MICROS = 500_000;
 
     private static final int MAX_ACTIVE_COUNT = 64;
     private static final int WIDE_PAUSE_FACTOR = 19;
     private static final long RETRY_DELAY_MICROS = 5_000;
+    private static final long WAITER_GRACE_MICROS = 100_000;
 
     private final Map<Long, Reservation> active = new LinkedHashMap<>();
     private final Map<Integer, WideTurn> wideTurns = new HashMap<>();
@@ -123,7 +124,7 @@ final class Reservations {
             long delayMicros = isPaused ? availableMicros - nowMicros : RETRY_DELAY_MICROS;
             if (isFirst) {
                 oldestWaiter = candidate;
-                waiterExpiryMicros = nowMicros + delayMicros + MAX_TIMEOUT_MICROS;
+                waiterExpiryMicros = nowMicros + delayMicros + WAITER_GRACE_MICROS;
             }
             return delayMicros;
         }

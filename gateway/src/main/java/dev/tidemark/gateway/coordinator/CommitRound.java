@@ -30,8 +30,8 @@ final class CommitRound {
 
     private static final int MAX_INITIAL_CATCH_UP_COUNT = 8;
 
-    private static final long MIN_RESERVATION_MICROS = 10_000;
-    private static final int MAX_RESERVATION_COUNT = 32;
+    private static final long MIN_RESERVATION_MICROS = 20_000;
+    private static final int MAX_RESERVATION_COUNT = 24;
     private static final int MAX_MISMATCH_COUNT = 1_000;
 
     private final Services services;
@@ -141,7 +141,7 @@ final class CommitRound {
         boolean expectsFolding = live.isSmall() || RequestBuilder.isLinear(live);
         return expectsFolding && mismatchCount == 0
                 ? null
-                : new CommitRequest.ReservationRequest(ownerId, MIN_RESERVATION_MICROS * (1 + reservationCount));
+                : new CommitRequest.ReservationRequest(ownerId, MIN_RESERVATION_MICROS << reservationCount);
     }
 
     private void catchUp(SequencerResponse.Mismatch mismatch) {

@@ -10,6 +10,7 @@ import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.gateway.wire.OutputBuffer;
+import dev.tidemark.sql.expression.Sleep;
 import org.jspecify.annotations.Nullable;
 
 /** The life of one connection, from its first packet to its last message. It runs on the connection's virtual thread. */
@@ -32,7 +33,8 @@ public final class ConnectionTask implements Runnable {
             activity = services.registry().registerConnection(connection);
             SessionSettings settings = new Handshake(services, reader, writer, activity).run();
             try (Session session = new Session(services, reader, writer, memory, activity, settings)) {
-                session.run();
+                ScopedValue.where(Sleep.SESSION_CANCELLATION, activity::getCancellation)
+                        .run(session::run);
             }
         } catch (ConnectionClosedException e) {
             sendFatalError(writer, e.getFatalError());

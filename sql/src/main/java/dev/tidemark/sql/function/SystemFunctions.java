@@ -3,6 +3,7 @@ package dev.tidemark.sql.function;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Values;
+import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class SystemFunctions {
                         includesImplicit ? Row.of(ObjectIds.SEARCH_PATH.toArray()) : Row.of("public"));
         registry.defineConstant("pg_is_in_recovery():bool", false);
         // Connection pools call this on reset. No advisory lock can be held, so there is none to release.
+        registry.define(Sleep.FUNCTION_NAME + "(float8):void", Sleep::sleepSeconds);
         registry.defineConstant("pg_advisory_unlock_all():void", "");
         registry.defineNullable("format_type(oid,int4):text", arguments -> {
             if (!(arguments.getNullable(0) instanceof Long oid)) {

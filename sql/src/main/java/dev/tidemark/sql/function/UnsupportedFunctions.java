@@ -10,7 +10,7 @@ final class UnsupportedFunctions {
             json_object_agg jsonb_insert jsonb_path_exists jsonb_path_query jsonb_populate_record jsonb_pretty
             jsonb_to_record jsonb_to_recordset lag last_value lastval lead mode nextval normalize nth_value ntile
             percent_rank percentile_cont percentile_disc pg_advisory_lock pg_advisory_xact_lock pg_notify pg_relation_size
-            pg_sleep pg_total_relation_size pg_try_advisory_lock random_normal rank regexp_instr row_number row_to_json
+            pg_total_relation_size pg_try_advisory_lock random_normal rank regexp_instr row_number row_to_json
             setseed setval stddev stddev_pop stddev_samp to_char to_number to_tsquery to_tsvector txid_current var_pop
             var_samp variance width_bucket""".split("\\s"));
 

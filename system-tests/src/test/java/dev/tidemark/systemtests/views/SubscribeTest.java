@@ -1,8 +1,8 @@
 package dev.tidemark.systemtests.views;
 
-import static dev.tidemark.systemtests.views.Queries.executeAll;
-import static dev.tidemark.systemtests.views.Queries.listRows;
-import static dev.tidemark.systemtests.views.Queries.readLatestTimestamp;
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,9 +1,9 @@
 package dev.tidemark.systemtests.views;
 
-import static dev.tidemark.systemtests.views.Queries.countRows;
-import static dev.tidemark.systemtests.views.Queries.executeAll;
-import static dev.tidemark.systemtests.views.Queries.listRows;
-import static dev.tidemark.systemtests.views.Queries.readLatestTimestamp;
+import static dev.tidemark.systemtests.fixture.Queries.countRows;
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
