@@ -52,7 +52,7 @@ public final class LiveTransaction implements AutoCloseable {
         this.timestamp = timestamp;
         this.workingSet = workingSet;
         this.mustStaySmall = mustStaySmall;
-        source = new RecordingSource(host, workingSet, timestamp, mustStaySmall);
+        source = new RecordingSource(host, this::getCatalog, workingSet, timestamp, mustStaySmall);
         router = new ChangeRouter(statements, host, mustStaySmall);
     }
 

@@ -6,6 +6,7 @@ import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +23,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordingSource implements DataSource {
     private final DataSource remote;
+    private final Supplier<Catalog> catalog;
     private final WorkingSet workingSet;
     private final boolean mustStaySmall;
     private final SizeBudget budget;
     private final ReadSet uncarriedReads = new ReadSet();
     private long currentTimestamp;
 
-    RecordingSource(TransactionHost host, WorkingSet workingSet, long timestamp, boolean mustStaySmall) {
+    RecordingSource(
+            TransactionHost host,
+            Supplier<Catalog> catalog,
+            WorkingSet workingSet,
+            long timestamp,
+            boolean mustStaySmall) {
         remote = host.getSource();
+        this.catalog = catalog;
         budget = host.getLimits().createBudget();
         this.workingSet = workingSet;
         this.currentTimestamp = timestamp;
@@ -90,6 +99,9 @@ final class RecordingSource implements DataSource {
         }
         List<Update> knownRows = new ArrayList<>();
         ReadSpec missing = workingSet.lookUp(spec, knownRows);
+        if (missing != null && workingSet.deriveKeys(missing, catalog.get().getTable(spec.tableId()))) {
+            missing = workingSet.lookUp(missing, knownRows);
+        }
         return missing == null ? UpdateCursor.of(knownRows) : new Fetch(missing, knownRows, true);
     }
 

@@ -8,6 +8,7 @@ import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +55,35 @@ public final class WorkingSet {
             }
         }
         return missingKeys == null ? null : group.createSpec(missingKeys);
+    }
+
+    /**
+     * Answers as many keys as possible of {@code spec}, a read by primary key, from the rows that other reads returned. A
+     * statement that picks a row and then fetches it by key, such as one that claims a job, can then be folded.
+     *
+     * @return whether it found any
+     */
+    boolean deriveKeys(ReadSpec spec, TableDefinition table) {
+        Set<Bytes> keys = Updates.findPrimaryKeys(spec, table);
+        if (keys == null || spec.filter() != null || spec.reduction() != null) {
+            return false;
+        }
+        Map<Bytes, Update> rowsByKey = new HashMap<>();
+        for (Group group : groups.values()) {
+            if (group.shape.tableId() == table.id()
+                    && group.shape.reduction() == null
+                    && Updates.findPrimaryKeys(group.shape, table) == null) {
+                group.rowsByKey
+                        .values()
+                        .forEach(rows ->
+                                rows.forEach(update -> rowsByKey.put(table.encodePrimaryKey(update.row()), update)));
+            }
+        }
+        rowsByKey.keySet().retainAll(keys);
+        if (!rowsByKey.isEmpty()) {
+            add(withKeys(spec, rowsByKey.keySet()), List.copyOf(rowsByKey.values()));
+        }
+        return !rowsByKey.isEmpty();
     }
 
     /** Records the complete result of {@code spec}. */
