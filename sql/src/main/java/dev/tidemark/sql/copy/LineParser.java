@@ -1,5 +1,7 @@
 package dev.tidemark.sql.copy;
 
+import com.google.common.base.CharMatcher;
+import dev.tidemark.sql.value.Texts;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -52,17 +54,25 @@ final class LineParser {
     }
 
     Row parseLine(byte[] line, int start, int end) {
+try {
+return parseFields(line, start, end);
+} catch (SqlException e) {
+throw explainError(e.getError(), new String(line, start, end - start, options.encoding())).toException();
+}
+}
+
+private Row parseFields(byte[] line, int start, int end) {
         @Nullable Object[] values = new Object[types.length];
         position = start;
         for (int column = 0; column < types.length; column++) {
             if (position > end) {
-                throw createMissingData(column, start == end);
+                throw location.createFormatError("missing data for column \"" + location.getColumnNames().get(column) + "\"");
             }
             boolean isNull = readField(line, end);
             if (isNull
                     ? forcesNotNull[column]
                     : !(forcesNull[column] && isNullText(fieldBytes, fieldStart, fieldLength))) {
-                values[column] = convertField(column, types[column], start == end);
+                values[column] = convertField(column, types[column]);
             }
         }
         if (position <= end) {
@@ -78,7 +88,7 @@ final class LineParser {
         for (position = start; position <= end && names.size() <= types.length; ) {
             readField(line, end);
             if (matchesNames) {
-                names.add(convertField(0, SqlType.TEXT, false));
+                names.add(convertField(0, SqlType.TEXT));
             }
         }
         if (matchesNames && !names.equals(location.getColumnNames())) {
@@ -174,7 +184,7 @@ final class LineParser {
         return value;
     }
 
-    private Object convertField(int column, SqlType type, boolean isLineEmpty) {
+    private Object convertField(int column, SqlType type) {
         try {
             if (isUtf8) {
                 return ValueFormats.parseText(fieldBytes, fieldStart, fieldLength, type, zone);
@@ -201,20 +211,27 @@ final class LineParser {
                         null);
             }
             throw location.addColumn(
-                    describeEmptyLine(e.getError(), isLineEmpty),
+                    e.getError(),
                     column,
                     new String(fieldBytes, fieldStart, fieldLength, options.encoding()));
         }
     }
 
-    private SqlException createMissingData(int column, boolean isLineEmpty) {
-        SqlError error = SqlError.of(
-                SqlState.BAD_COPY_FILE_FORMAT,
-                "missing data for column \"" + location.getColumnNames().get(column) + "\"");
-        return location.addLine(describeEmptyLine(error, isLineEmpty));
-    }
-
-    private static SqlError describeEmptyLine(SqlError error, boolean isLineEmpty) {
-        return isLineEmpty ? error.withHint("The line is empty. Remove empty lines from the file.") : error;
+    /** Adds a hint if the line shows one of the usual reasons for which a file does not fit its COPY statement. */
+    private SqlError explainError(SqlError error, String line) {
+        if (error.hint() != null) {
+            return error;
+        }
+        if (line.isBlank()) {
+            return error.withHint("The line is empty. Remove empty lines from the file.");
+        }
+        int separatorIndex = CharMatcher.anyOf(",;	|").indexIn(line);
+        if (types.length > 1 && separatorIndex >= 0 && line.indexOf(options.delimiter()) < 0) {
+            return error.withHint("The line does not contain the delimiter. Its fields may need DELIMITER " + Texts.quoteLiteral(line.substring(separatorIndex, separatorIndex + 1)).replace("'	'", "E'\t'") + ".");
+        }
+        if (error.state() == SqlState.BAD_COPY_FILE_FORMAT) {
+            return error.withHint("Each line must have " + types.length + " fields, in this order: " + String.join(", ", location.getColumnNames()) + ".");
+        }
+        return isCsv && fieldLength == 0 && nullBytes.length == 0 ? error.withHint("A quoted empty field is NULL only with the option FORCE_NULL.") : error;
     }
 }

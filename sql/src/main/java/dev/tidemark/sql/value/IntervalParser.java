@@ -22,7 +22,7 @@ final class IntervalParser {
     private static final String NUMBER = "(?<![\\d.])(?:[+-]?\\s*\\d+(?:\\.\\d+)?|\\.\\d+)(?![\\d.-])";
     private static final Pattern TOKEN = Pattern.compile(
             "[\\s,@]*(?:(?<sign>[+-]?)(?:(?<clock>\\d+:\\d+(?::\\d+)?(?:\\.\\d*)?)|(?<years>\\d+)-(?<months>\\d+))|(?<amount>"
-                    + NUMBER + ")\\s*(?!ago)(?<unit>[dhmsy](?=\\d)|[a-z]++(?![\\d.])|(?![a-z]))|(?<ago>ago$))");
+                    + NUMBER + ")\\s*(?!ago)(?<unit>[dhmsy](?=\\d)|[a-z]++(?![\\d.+-])|(?![a-z]))|(?<ago>ago$))");
     private static final Pattern ISO_TOKEN = Pattern.compile("(T?)(-?\\d+\\.?\\d*)([YMWDHS])");
     private static final int DAYS_PER_WEEK = 7;
 

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.copy;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -68,8 +69,13 @@ class CopyReaderTest {
                 .isEqualTo("COPY t, line 3, column count: \"x\"");
     }
 
-    @Test
-    void otherEncodingsAreRefusedUnlessDeclared() {
+    @ParameterizedTest
+@CsvSource(delimiter = '|', quoteCharacter = '`', value = {"a;1 | DELIMITER ';'", "`` | line is empty", "a,1, | 2 fields", "a,\"\" | FORCE_NULL"})
+void hintNamesTheLikelyCause(String line, String expectedHint) {
+assertThat(readError((line + "\n").getBytes(StandardCharsets.UTF_8)).hint()).contains(expectedHint);
+}
+
+@Test void otherEncodingsAreRefusedUnlessDeclared() {
         byte[] latin1 = "é,1\n".getBytes(StandardCharsets.ISO_8859_1);
         assertThat(readError(latin1).message()).endsWith("\"UTF8\": 0xe9");
         assertThat(readError("a,1\n".getBytes(StandardCharsets.UTF_16)).message())
