@@ -1,12 +1,12 @@
 package dev.tidemark.sql.copy;
 
 import com.google.common.base.CharMatcher;
-import dev.tidemark.sql.value.Texts;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueErrors;
 import dev.tidemark.sql.value.ValueFormats;
 import java.nio.ByteBuffer;
@@ -54,19 +54,21 @@ final class LineParser {
     }
 
     Row parseLine(byte[] line, int start, int end) {
-try {
-return parseFields(line, start, end);
-} catch (SqlException e) {
-throw explainError(e.getError(), new String(line, start, end - start, options.encoding())).toException();
-}
-}
+        try {
+            return parseFields(line, start, end);
+        } catch (SqlException e) {
+            throw explainError(e.getError(), new String(line, start, end - start, options.encoding()))
+                    .toException();
+        }
+    }
 
-private Row parseFields(byte[] line, int start, int end) {
+    private Row parseFields(byte[] line, int start, int end) {
         @Nullable Object[] values = new Object[types.length];
         position = start;
         for (int column = 0; column < types.length; column++) {
             if (position > end) {
-                throw location.createFormatError("missing data for column \"" + location.getColumnNames().get(column) + "\"");
+                throw location.createFormatError(
+                        "missing data for column \"" + location.getColumnNames().get(column) + "\"");
             }
             boolean isNull = readField(line, end);
             if (isNull
@@ -211,9 +213,7 @@ private Row parseFields(byte[] line, int start, int end) {
                         null);
             }
             throw location.addColumn(
-                    e.getError(),
-                    column,
-                    new String(fieldBytes, fieldStart, fieldLength, options.encoding()));
+                    e.getError(), column, new String(fieldBytes, fieldStart, fieldLength, options.encoding()));
         }
     }
 
@@ -227,11 +227,16 @@ private Row parseFields(byte[] line, int start, int end) {
         }
         int separatorIndex = CharMatcher.anyOf(",;	|").indexIn(line);
         if (types.length > 1 && separatorIndex >= 0 && line.indexOf(options.delimiter()) < 0) {
-            return error.withHint("The line does not contain the delimiter. Its fields may need DELIMITER " + Texts.quoteLiteral(line.substring(separatorIndex, separatorIndex + 1)).replace("'	'", "E'\t'") + ".");
+            return error.withHint("The line does not contain the delimiter. Its fields may need DELIMITER "
+                    + Texts.quoteLiteral(line.substring(separatorIndex, separatorIndex + 1))
+                            .replace("'	'", "E'\t'") + ".");
         }
         if (error.state() == SqlState.BAD_COPY_FILE_FORMAT) {
-            return error.withHint("Each line must have " + types.length + " fields, in this order: " + String.join(", ", location.getColumnNames()) + ".");
+            return error.withHint("Each line must have " + types.length + " fields, in this order: "
+                    + String.join(", ", location.getColumnNames()) + ".");
         }
-        return isCsv && fieldLength == 0 && nullBytes.length == 0 ? error.withHint("A quoted empty field is NULL only with the option FORCE_NULL.") : error;
+        return isCsv && fieldLength == 0 && nullBytes.length == 0
+                ? error.withHint("A quoted empty field is NULL only with the option FORCE_NULL.")
+                : error;
     }
 }

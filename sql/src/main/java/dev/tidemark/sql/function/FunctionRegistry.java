@@ -61,6 +61,7 @@ public final class FunctionRegistry {
         BinaryFunctions.defineAll(registry);
         PatternFunctions.defineAll(registry);
         DateTimeFunctions.defineAll(registry);
+        TemporalBounds.defineAll(registry);
         JsonFunctions.defineAll(registry);
         ArrayFunctions.defineAll(registry);
         SystemFunctions.defineAll(registry);

@@ -105,7 +105,7 @@ public final class OperatorResolver {
         if (type.equals(SqlType.JSONB)) {
             return new Expression.Comparison(operator, createJsonKey(leftOperand), createJsonKey(rightOperand));
         }
-        return new Expression.Comparison(operator, leftOperand, rightOperand);
+        return TemporalBounds.addBounds(new Expression.Comparison(operator, leftOperand, rightOperand), left, right);
     }
 
     private Expression createJsonKey(Expression operand) {

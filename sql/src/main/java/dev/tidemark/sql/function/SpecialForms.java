@@ -86,7 +86,7 @@ final class SpecialForms {
     /** The result has the type that the first operand has in the comparison. */
     private static Expression resolveNullIf(Functions functions, Expression value, Expression excluded) {
         Expression.Comparison test =
-                (Expression.Comparison) functions.resolveComparison(ComparisonOperator.EQUAL, value, excluded);
+                (Expression.Comparison) functions.resolveComparison(ComparisonOperator.NOT_DISTINCT, value, excluded);
         SqlType commonType = Functions.findCommonType("NULLIF", List.of(value.type(), excluded.type()));
         boolean keepsType = TypeCategory.getCategory(value.type()) == TypeCategory.DATE_TIME;
         Expression result = keepsType

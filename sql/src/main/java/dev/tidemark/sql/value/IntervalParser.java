@@ -68,7 +68,8 @@ final class IntervalParser {
             if (isTimePart != field.getMicros() > 0) {
                 throw createInvalidSyntax();
             }
-            addAmount(new BigDecimal(matcher.group(2)), field);
+            // PostgreSQL reads this form through a double, which decides on which side of a whole day a fraction falls.
+            addAmount(new BigDecimal(Double.parseDouble(matcher.group(2))), field);
             position = matcher.end();
         } while (position < text.length());
         return new Interval(months, days, micros);

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.copy;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -23,6 +22,7 @@ import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyReaderTest {
@@ -70,12 +70,17 @@ class CopyReaderTest {
     }
 
     @ParameterizedTest
-@CsvSource(delimiter = '|', quoteCharacter = '`', value = {"a;1 | DELIMITER ';'", "`` | line is empty", "a,1, | 2 fields", "a,\"\" | FORCE_NULL"})
-void hintNamesTheLikelyCause(String line, String expectedHint) {
-assertThat(readError((line + "\n").getBytes(StandardCharsets.UTF_8)).hint()).contains(expectedHint);
-}
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {"a;1 | DELIMITER ';'", "`` | line is empty", "a,1, | 2 fields", "a,\"\" | FORCE_NULL"})
+    void hintNamesTheLikelyCause(String line, String expectedHint) {
+        assertThat(readError((line + "\n").getBytes(StandardCharsets.UTF_8)).hint())
+                .contains(expectedHint);
+    }
 
-@Test void otherEncodingsAreRefusedUnlessDeclared() {
+    @Test
+    void otherEncodingsAreRefusedUnlessDeclared() {
         byte[] latin1 = "é,1\n".getBytes(StandardCharsets.ISO_8859_1);
         assertThat(readError(latin1).message()).endsWith("\"UTF8\": 0xe9");
         assertThat(readError("a,1\n".getBytes(StandardCharsets.UTF_16)).message())

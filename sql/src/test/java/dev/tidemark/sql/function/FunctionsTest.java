@@ -10,11 +10,16 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.value.DateTimes;
 import dev.tidemark.sql.value.TypeNames;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +49,35 @@ class FunctionsTest {
         assertThat(Expressions.getChildren(functions.resolveInList(column, List.of(parameter, parameter)))
                         .getFirst())
                 .isEqualTo(column);
+    }
+
+    /** The zones skip or repeat an hour, midnight, or a whole day at these instants. */
+    @ParameterizedTest
+    @CsvSource({
+        "America/New_York, 2024-03-10T07:00:00Z",
+        "America/Havana, 2024-11-03T05:00:00Z",
+        "Pacific/Apia, 2011-12-30T10:00:00Z"
+    })
+    void indexBoundsDoNotChangeComparisonsAcrossZoneTransitions(String zone, Instant transition) {
+        Random random = new Random(1);
+        LongSupplier generateMicros =
+                () -> (transition.getEpochSecond() + 1800L * random.nextInt(-60, 60)) * DateTimes.MICROS_PER_SECOND;
+        for (int trial = 0; trial < 5000; trial++) {
+            boolean isDate = random.nextBoolean();
+            List<Expression> operands = Arrays.asList(
+                    new Expression.Column(0, isDate ? SqlType.DATE : SqlType.TIMESTAMP),
+                    new Expression.Parameter(0, SqlType.TIMESTAMPTZ));
+            Collections.shuffle(operands, random);
+            List<Expression> conjuncts = Expressions.splitConjuncts(functions.resolveOperator(
+                    List.of("<", "<=", "=", ">=", ">").get(trial % 5), operands.getFirst(), operands.getLast()));
+            assertThat(Expressions.getChildren(conjuncts.getFirst()).getFirst()).isInstanceOf(Expression.Column.class);
+            Row row = Row.of(isDate ? DateTimes.toDate(generateMicros.getAsLong()) : generateMicros.getAsLong());
+            StatementContext context =
+                    new StatementContext(Row.of(generateMicros.getAsLong()), 0, 0, Map.of("timezone", zone));
+            assertThat(ExpressionCompiler.compile(Expressions.combineConjuncts(conjuncts))
+                            .evaluate(row, context))
+                    .isEqualTo(ExpressionCompiler.compile(conjuncts.getLast()).evaluate(row, context));
+        }
     }
 
     @Test

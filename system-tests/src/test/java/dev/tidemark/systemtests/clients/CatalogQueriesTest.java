@@ -72,8 +72,8 @@ class CatalogQueriesTest {
                 "SELECT constraint_name, column_name, ordinal_position FROM information_schema.key_column_usage WHERE table_schema = 'public' ORDER BY 1, 3",
                 "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1",
                 "SELECT generate_series(1, 3), unnest(ARRAY['a', 'b']), make_interval(1, mins => 2 + 1, days => 3)",
-"SELECT jsonb_agg(n ORDER BY n DESC) FILTER (WHERE n > 1), jsonb_object_agg(n, n * 1.5) FROM generate_series(1, 3) AS n",
-"SELECT 'public.Shipments'::regclass, to_regclass('missing'), 'int8[]'::regtype, to_regtype('hstore'), pg_typeof(1.5)"
+                "SELECT jsonb_agg(n ORDER BY n DESC) FILTER (WHERE n > 1), jsonb_object_agg(n, n * 1.5) FROM generate_series(1, 3) AS n",
+                "SELECT 'public.Shipments'::regclass, to_regclass('missing'), 'int8[]'::regtype, to_regtype('hstore'), pg_typeof(1.5)"
             })
     void psqlPrintsTheSame(String command) throws Exception {
         assertThat(runPsql(ClientPrograms.getLibpqUrl(cluster), command))
@@ -89,8 +89,16 @@ class CatalogQueriesTest {
                         "\\dn",
                         "\\dt+",
                         "\\d+ shipments",
-                        "\\d+ heavy_shipments", "\\d tidemark.users"))
-                .contains("UTF8", "has_password", "Superuser", "public", "permanent", "shipments_pieces_check", "WHERE weight > 10");
+                        "\\d+ heavy_shipments",
+                        "\\d tidemark.users"))
+                .contains(
+                        "UTF8",
+                        "has_password",
+                        "Superuser",
+                        "public",
+                        "permanent",
+                        "shipments_pieces_check",
+                        "WHERE weight > 10");
     }
 
     static Stream<Named<MetadataQuery>> listMetadataQueries() {

@@ -148,19 +148,32 @@ class ExpressionDifferentialTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"YYYY-MM-DD", "YYYYMMDDHH24MISS", "FMDD/FMMM/YYYY HH:MI AM", "DD Mon YYYY HH24:MI:SS.MS", "Month DD, YYYY", "YYYY-MM-DD\"T\"HH24:MI:SS.US"})
-void templatesReadWhatTheyPrint(String template) {
-SampleValues samples = new SampleValues(template.hashCode());
-for (int trial = 0; trial < TRIAL_COUNT; trial++) {
-Term timestamp = Term.createLiteral(samples.generateRandomText("timestamp")).castTo("timestamp");
-List<Term> arguments = List.of(Term.createCall("to_char", List.of(timestamp, Term.createLiteral(template))), Term.createLiteral(template));
-oracle.compareTerm(Term.createCall("to_timestamp", arguments));
-oracle.compareTerm(Term.createCall("to_date", arguments));
-}
-oracle.assertAgreement();
-}
+    @ValueSource(
+            strings = {
+                "YYYY-MM-DD",
+                "YYYYMMDDHH24MISS",
+                "FMDD/FMMM/YYYY HH:MI AM",
+                "DD Mon YYYY HH24:MI:SS.MS",
+                "Month DD, YYYY",
+                "YYYY-MM-DD\"T\"HH24:MI:SS.US"
+            })
+    void templatesReadWhatTheyPrint(String template) {
+        SampleValues samples = new SampleValues(template.hashCode());
+        for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+            Term timestamp =
+                    Term.createLiteral(samples.generateRandomText("timestamp")).castTo("timestamp");
+            List<Term> arguments = List.of(
+                    Term.createCall("to_char", List.of(timestamp, Term.createLiteral(template))),
+                    Term.createLiteral(template));
+            oracle.compareTerm(Term.createCall("to_timestamp", arguments));
+            oracle.compareTerm(Term.createCall("to_date", arguments));
+        }
+        oracle.assertAgreement();
+    }
 
-@ParameterizedTest @MethodSource("listTypes") void castsAgree(String source) {
+    @ParameterizedTest
+    @MethodSource("listTypes")
+    void castsAgree(String source) {
         SampleValues samples = new SampleValues(source.hashCode());
         for (int trial = 0; trial < TRIAL_COUNT; trial++) {
             Term operand = generateTerm(samples, source);
