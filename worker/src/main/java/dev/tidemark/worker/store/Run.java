@@ -77,6 +77,7 @@ public final class Run {
     }
 
     /** Maps {@code file} and verifies its metadata. Each block is verified whenever it is read. */
+    @SuppressWarnings("MustBeClosedChecker") // The run owns the arena, and closes it in unmap.
     static Run open(long id, Path file) {
         Arena arena = Arena.ofShared();
         Run run = null;

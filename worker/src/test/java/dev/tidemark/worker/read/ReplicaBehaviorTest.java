@@ -71,6 +71,7 @@ class ReplicaBehaviorTest {
 
     @Test
     void repeatedExpiryScanSkipsEarlierTombstones() {
+        long beforeDeletion = log.getLastTimestamp();
         log.addChanges(ITEMS_ID, TestSchema.createDeletions(0, ROW_COUNT - 1));
         applyEntry();
         replica.getReplica().writeCheckpoint();
@@ -92,6 +93,9 @@ class ReplicaBehaviorTest {
         WorkerProtocol.Rows page = readFirstPage(spec, null);
         assertThat(page.unfinished()).isEmpty();
         assertThat(page.updates()).extracting(update -> update.row().getLong(0)).containsExactly(5L, ROW_COUNT - 1L);
+        assertThat(replica.readPage(spec, Bytes.EMPTY, null, beforeDeletion, false)
+                        .updates())
+                .startsWith(new Update(TestSchema.createItem(0), 1));
     }
 
     @Test
