@@ -147,6 +147,27 @@ class BackPressureTest extends GatewayFixture {
     }
 
     @Test
+    void refusesStatementThatIsTooLargeToPlan() {
+        WireClient large = connectTo(startSmallGateway(20));
+        String manyTokens = formatInsert(1) + ",(1,1)".repeat(5_000);
+        assertThat(large.runQuery(manyTokens)).isEqualTo("E(54000) Z(I)");
+        assertThat(large.runPipeline(manyTokens)).isEqualTo("E(54000) Z(I)");
+        assertThat(large.queryRow("SELECT length('" + manyTokens + "')"))
+                .isEqualTo(String.valueOf(manyTokens.length()));
+        assertThat(client.runQuery(manyTokens)).isEqualTo("C(INSERT 0 1) Z(I)");
+    }
+
+    @Test
+    void boundsBufferedStatementsOfExplicitTransaction() {
+        WireClient large = connectTo(startSmallGateway(20));
+        large.runQuery("BEGIN");
+        String[] inserts = Collections.nCopies(100, formatInsert(1)).toArray(String[]::new);
+        assertThat(Stream.generate(() -> large.runPipeline(inserts)).limit(100))
+                .anyMatch(transcript -> transcript.endsWith("E(54000) Z(E)"));
+        assertThat(large.runQuery("ROLLBACK;" + formatInsert(2))).isEqualTo("C(ROLLBACK) C(INSERT 0 1) Z(I)");
+    }
+
+    @Test
     void splitsLongPipelineIntoBoundedRounds() {
         client.addParse("s", "UPDATE t SET v = $1");
         for (int index = 0; index < 2_500; index++) {

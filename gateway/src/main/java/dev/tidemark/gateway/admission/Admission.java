@@ -9,9 +9,14 @@ import io.micrometer.core.instrument.MeterRegistry;
  * @param tableFreeQueries the queries that read no table, so that operators can read system views under overload
  * @param streams the COPY and SUBSCRIBE statements that run for as long as their client sends or reads
  * @param memory the blocks that {@link MemoryAccount}s draw on
+ * @param planningMemory the blocks that long texts take while they are parsed and planned
  */
 public record Admission(
-        CapacityPool statements, CapacityPool tableFreeQueries, CapacityPool streams, CapacityPool memory) {
+        CapacityPool statements,
+        CapacityPool tableFreeQueries,
+        CapacityPool streams,
+        CapacityPool memory,
+        CapacityPool planningMemory) {
     /** Enough to fill every replication round, and few enough that no queue behind the gateway reaches a timeout. */
     private static final int MAX_RUNNING_STATEMENTS = 1024;
 
@@ -20,7 +25,7 @@ public record Admission(
     private static final long MAX_WAIT_MILLIS = 5_000;
     private static final int HEAP_FRACTION_DIVISOR = 4;
 
-    /** Returns the default limits, with a quarter of the heap for client input. */
+    /** Returns the default limits, with a quarter of the heap for client input and another for planning. */
     public static Admission createDefault(MeterRegistry meters) {
         long blockCount = Runtime.getRuntime().maxMemory() / HEAP_FRACTION_DIVISOR / MemoryAccount.BLOCK_BYTES;
         return create(MAX_RUNNING_STATEMENTS, Math.toIntExact(blockCount), MAX_WAIT_MILLIS, meters);
@@ -32,6 +37,7 @@ public record Admission(
                 new CapacityPool("concurrent statements", maxStatementCount, maxWaitMillis, meters),
                 new CapacityPool("concurrent queries without tables", MAX_TABLE_FREE_QUERIES, maxWaitMillis, meters),
                 new CapacityPool("concurrent streams", MAX_RUNNING_STREAMS, maxWaitMillis, meters),
-                new CapacityPool("64 KiB input blocks", memoryBlockCount, maxWaitMillis, meters));
+                new CapacityPool("input blocks of 64 KiB", memoryBlockCount, maxWaitMillis, meters),
+                new CapacityPool("planning blocks of 64 KiB", memoryBlockCount, maxWaitMillis, meters));
     }
 }

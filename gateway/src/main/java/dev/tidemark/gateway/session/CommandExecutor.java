@@ -67,9 +67,7 @@ final class CommandExecutor {
             case SessionCommand.ResetAll _ -> settings.resetAll();
             case SessionCommand.Prepare prepare ->
                 store.addStatement(
-                        prepare.name(),
-                        preparer.prepareParsed(
-                                prepare.statement(), prepare.parameterTypes(), StatementPreparer.NO_OIDS));
+                        prepare.name(), preparer.prepareStatement(prepare.statement(), prepare.parameterTypes()));
             case SessionCommand.Deallocate deallocate -> deallocateStatement(deallocate.name());
             case SessionCommand.Close close -> closePortal(close.name());
             case SessionCommand.Discard(boolean all) when all -> discardAll();

@@ -22,6 +22,8 @@ final class PreparedStatement {
     private final List<SqlType> parameterTypes;
     private final int[] declaredOids;
     private final @Nullable Row literalValues;
+    private final long planBytes;
+    private boolean executed;
     private CompiledStatement compiled;
 
     /** Null until the client has been told the columns, or has relied on them. */
@@ -31,11 +33,13 @@ final class PreparedStatement {
     PreparedStatement(
             PlanCache planCache,
             String text,
+            long planBytes,
             CompiledStatement compiled,
             int[] declaredOids,
             @Nullable Row literalValues) {
         this.planCache = planCache;
         this.text = text;
+        this.planBytes = planBytes;
         this.compiled = compiled;
         this.parameterTypes = literalValues == null ? compiled.planned().parameterTypes() : List.of();
         this.declaredOids = declaredOids;
@@ -50,7 +54,14 @@ final class PreparedStatement {
     }
 
     long getRetainedBytes() {
-        return OVERHEAD_BYTES + text.length();
+        return OVERHEAD_BYTES + planBytes;
+    }
+
+    /** Returns the bytes that one more queued execution keeps alive. Executions share the plan, so only the first counts it. */
+    long takeUnsharedBytes() {
+        long bytes = executed ? 0 : getRetainedBytes();
+        executed = true;
+        return bytes;
     }
 
     List<SqlType> getParameterTypes() {

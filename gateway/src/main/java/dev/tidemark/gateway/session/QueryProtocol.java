@@ -18,7 +18,6 @@ import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.statement.Planner;
-import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,22 +53,9 @@ final class QueryProtocol {
     void handleQuery(String text) {
         store.closePortal("");
         store.removeStatement("");
-        PreparedStatement single = preparer.tryPrepareNormalized(text);
-        if (single != null) {
-            executeSimple(single, Position.LAST_IN_QUERY);
-            return;
-        }
-        List<ParsedStatement> statements = preparer.parseStatements(text);
-        for (int index = 0; index < statements.size(); index++) {
-            ParsedStatement parsed = statements.get(index);
-            PreparedStatement normalized = statements.size() > 1 ? preparer.tryPrepareNormalized(parsed.text()) : null;
-            executeSimple(
-                    normalized != null
-                            ? normalized
-                            : preparer.prepareParsed(parsed, List.of(), StatementPreparer.NO_OIDS),
-                    index == statements.size() - 1 ? Position.LAST_IN_QUERY : Position.INSIDE_QUERY);
-            writer.getOutput().flushIfFull();
-        }
+        preparer.prepareQuery(
+                text,
+                (statement, last) -> executeSimple(statement, last ? Position.LAST_IN_QUERY : Position.INSIDE_QUERY));
     }
 
     private void executeSimple(PreparedStatement statement, Position position) {
@@ -81,6 +67,7 @@ final class QueryProtocol {
         Portal portal = createPortal(statement, Row.EMPTY, Formats.TEXT, 0);
         portal.setDescription(Portal.Description.IF_ROWS);
         executor.executePortal(portal, 0, position);
+        writer.getOutput().flushIfFull();
     }
 
     void handleParse(FrontendMessage.Parse parse) {

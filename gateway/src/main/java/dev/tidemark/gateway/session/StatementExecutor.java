@@ -158,7 +158,7 @@ final class StatementExecutor {
                 createStatement(portal, 0, context, null),
                 evaluateTimestamp(asOf, context),
                 last,
-                portal.getRetainedBytes(),
+                portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes(),
                 receiver);
     }
 
@@ -168,7 +168,7 @@ final class StatementExecutor {
         for (int index = 0; index < partCount; index++) {
             parts.add(createStatement(portal, index, context, null));
         }
-        long inputBytes = portal.getRetainedBytes() + portal.getStatement().getRetainedBytes();
+        long inputBytes = portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes();
         machine.submitWrite(portal.getPlan().getKind(), parts, inputBytes, receiver);
     }
 

@@ -19,12 +19,13 @@ import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns text into prepared statements, and binds their parameters. */
 final class StatementPreparer {
-    static final int[] NO_OIDS = {};
+    private static final int[] NO_OIDS = {};
 
     /** What an empty text prepares. Its empty tag makes the response an EmptyQueryResponse. */
     private static final ParsedStatement EMPTY_STATEMENT =
@@ -33,11 +34,13 @@ final class StatementPreparer {
     private final PlanCache planCache;
     private final SessionResources resources;
     private final TransactionMachine machine;
+    private final PlanningMemory planningMemory;
 
     StatementPreparer(PlanCache planCache, SessionResources resources, TransactionMachine machine) {
         this.planCache = planCache;
         this.resources = resources;
         this.machine = machine;
+        this.planningMemory = new PlanningMemory(resources);
     }
 
     static boolean isDeclared(int oid) {
@@ -45,14 +48,60 @@ final class StatementPreparer {
     }
 
     /** Returns the statements of {@code text}; an empty text counts as one. */
-    List<ParsedStatement> parseStatements(String text) {
+    private List<ParsedStatement> parseStatements(String text) {
         List<ParsedStatement> statements = planCache.parseStatements(text);
         return statements.isEmpty() ? List.of(EMPTY_STATEMENT) : statements;
     }
 
     /** Prepares the text of a Parse message. */
     PreparedStatement prepareText(String text, int[] declaredOids) {
-        PreparedStatement normalized = declaredOids.length == 0 ? tryPrepareNormalized(text) : null;
+        PlanningMemory.Estimate estimate = PlanningMemory.estimate(text);
+        return planningMemory.runAdmitted(
+                estimate, () -> prepareAdmittedText(text, estimate.planBytes(), declaredOids));
+    }
+
+    /** Passes {@code executor} each statement of a simple Query, and whether it is the last, once the one before it has started. */
+    void prepareQuery(String text, BiConsumer<PreparedStatement, Boolean> executor) {
+        PlanningMemory.Estimate estimate = PlanningMemory.estimate(text);
+        List<ParsedStatement> statements = new ArrayList<>(0);
+        PreparedStatement single = planningMemory.runAdmitted(estimate, () -> {
+            PreparedStatement normalized = tryPrepareNormalized(text, estimate.planBytes());
+            if (normalized != null) {
+                return normalized;
+            }
+            statements.addAll(parseStatements(text));
+            return statements.size() == 1
+                    ? prepareParsed(statements.removeFirst(), estimate.planBytes(), List.of(), NO_OIDS)
+                    : null;
+        });
+        if (single != null) {
+            executor.accept(single, true);
+            return;
+        }
+        resources.memory().reserve(estimate.parseTreeBytes());
+        try {
+            for (int index = 0; index < statements.size(); index++) {
+                executor.accept(prepareStatement(statements.get(index), List.of()), index == statements.size() - 1);
+            }
+        } finally {
+            resources.memory().release(estimate.parseTreeBytes());
+        }
+    }
+
+    /** Prepares a statement that is part of a longer text. */
+    PreparedStatement prepareStatement(ParsedStatement parsed, List<SqlType> declaredTypes) {
+        PlanningMemory.Estimate estimate = PlanningMemory.estimate(parsed.text());
+        return planningMemory.runAdmitted(estimate, () -> {
+            PreparedStatement normalized =
+                    declaredTypes.isEmpty() ? tryPrepareNormalized(parsed.text(), estimate.planBytes()) : null;
+            return normalized != null
+                    ? normalized
+                    : prepareParsed(parsed, estimate.planBytes(), declaredTypes, NO_OIDS);
+        });
+    }
+
+    private PreparedStatement prepareAdmittedText(String text, long planBytes, int[] declaredOids) {
+        PreparedStatement normalized = declaredOids.length == 0 ? tryPrepareNormalized(text, planBytes) : null;
         if (normalized != null) {
             return normalized;
         }
@@ -69,18 +118,18 @@ final class StatementPreparer {
             }
             declaredTypes.add(type);
         }
-        return prepareParsed(statements.getFirst(), declaredTypes, declaredOids);
+        return prepareParsed(statements.getFirst(), planBytes, declaredTypes, declaredOids);
     }
 
-    PreparedStatement prepareParsed(ParsedStatement parsed, List<SqlType> declaredTypes, int[] declaredOids) {
+    private PreparedStatement prepareParsed(
+            ParsedStatement parsed, long planBytes, List<SqlType> declaredTypes, int[] declaredOids) {
         checkAllowed(parsed);
         CompiledStatement compiled = planWithFreshCatalog(catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
-        return new PreparedStatement(planCache, parsed.text(), compiled, declaredOids, null);
+        return new PreparedStatement(planCache, parsed.text(), planBytes, compiled, declaredOids, null);
     }
 
     /** Prepares {@code text} with a plan that it shares with texts that differ in their literals, or returns null. */
-    @Nullable
-    PreparedStatement tryPrepareNormalized(String text) {
+    private @Nullable PreparedStatement tryPrepareNormalized(String text, long planBytes) {
         LiteralNormalizer.Normalized normalized = LiteralNormalizer.normalize(text);
         if (normalized == null || machine.isFailed()) {
             return null;
@@ -96,7 +145,7 @@ final class StatementPreparer {
                 values[index] =
                         ValueFormats.parseText(normalized.parameterTexts().get(index), types.get(index), getZone());
             }
-            return new PreparedStatement(planCache, text, compiled, NO_OIDS, Row.of(values));
+            return new PreparedStatement(planCache, text, planBytes, compiled, NO_OIDS, Row.of(values));
         } catch (SqlException _) {
             // The original text either needs its literals, or gives the error with the right position.
             return null;

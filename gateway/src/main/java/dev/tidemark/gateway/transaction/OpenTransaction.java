@@ -31,6 +31,7 @@ final class OpenTransaction {
     private final SessionResources resources;
     private final Transaction transaction;
     private int bufferedCount;
+    private long bufferedBytes;
     private int referenceCount = 1;
 
     OpenTransaction(SessionResources resources, @Nullable Long asOfTimestamp, boolean singleQuery) {
@@ -77,10 +78,13 @@ final class OpenTransaction {
         });
     }
 
-    StatementResult buffer(Statement statement) {
+    /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
+    StatementResult buffer(Statement statement, long statementBytes) {
         StatementResult result = runAdmitted(
                 Phase.BUFFERING, selectPool(statement), () -> transaction.buffer(statement, getCancellation()));
         bufferedCount++;
+        bufferedBytes += statementBytes;
+        resources.memory().restore(statementBytes);
         return retainResult(result);
     }
 
@@ -124,6 +128,7 @@ final class OpenTransaction {
     void release() {
         if (--referenceCount == 0) {
             transaction.close();
+            resources.memory().release(bufferedBytes);
         }
     }
 

@@ -20,6 +20,11 @@ record QueuedStatement(
         byte[] precedingOutput,
         long retainedBytes,
         List<Runnable> undoActions) {
+    /** Returns the bytes that the statement retains once it is evaluated. The data of a COPY is consumed by then. */
+    long getBufferedBytes() {
+        return parts.getFirst().input() == null ? retainedBytes : StatementQueue.STATEMENT_OVERHEAD_BYTES;
+    }
+
     boolean isReadDependent() {
         return kind == StatementKind.READ_DEPENDENT_WRITE;
     }

@@ -11,7 +11,7 @@ import java.util.function.IntConsumer;
 /** The queued statements of a session, and the output that waits behind them. */
 final class StatementQueue {
     /** An estimate of the objects that a queued statement retains besides its parameters. */
-    private static final int STATEMENT_OVERHEAD_BYTES = 512;
+    static final int STATEMENT_OVERHEAD_BYTES = 512;
 
     private final OutputBuffer output;
     private final MemoryAccount memory;

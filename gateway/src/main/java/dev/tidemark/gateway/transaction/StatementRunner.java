@@ -91,7 +91,7 @@ final class StatementRunner {
                     .receiveResult(
                             queued.kind() == StatementKind.QUERY
                                     ? runQuery(statement)
-                                    : getTransaction().buffer(statement),
+                                    : getTransaction().buffer(statement, queued.getBufferedBytes()),
                             null);
         });
     }

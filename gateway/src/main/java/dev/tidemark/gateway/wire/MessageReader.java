@@ -23,7 +23,10 @@ public final class MessageReader {
     private ByteBuffer input = NO_INPUT;
 
     private int maxMessageBytes = MAX_STARTUP_BYTES;
+    /** The memory that is reserved for the message that is arriving, and for the one that the session is handling. */
     private int reservedBytes;
+
+    private int handledMessageBytes;
     private int bytesToSkip;
     private int lastMessageBytes;
 
@@ -58,6 +61,8 @@ public final class MessageReader {
 
     /** Blocks for the next message. {@code interruptCheck} runs before each wait, and throws to end it. */
     public FrontendMessage readMessage(Runnable interruptCheck) {
+        memory.release(handledMessageBytes);
+        handledMessageBytes = 0;
         while (bytesToSkip > 0) {
             awaitBytes(1, interruptCheck);
             int skippedBytes = Math.min(bytesToSkip, input.remaining());
@@ -82,7 +87,7 @@ public final class MessageReader {
         lastMessageBytes = 1 + length;
         awaitBytes(lastMessageBytes, interruptCheck);
         FrontendMessage message = decoder.decodeMessage(type, sliceBody(HEADER_BYTES, lastMessageBytes));
-        memory.release(reservedBytes);
+        handledMessageBytes = reservedBytes;
         reservedBytes = 0;
         return message;
     }
