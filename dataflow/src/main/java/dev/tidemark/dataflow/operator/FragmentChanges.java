@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.Environment;
@@ -27,6 +29,11 @@ public final class FragmentChanges {
         this.copy = copy;
         this.rows = new NodeCompiler(catalog).compile(Optimizer.replan(fragment.rows(), catalog));
         this.rowTypes = fragment.rows().types();
+    }
+
+    /** Returns whether {@code failure} means that a range of changes is no longer retained, or too large to hold. */
+    public static boolean requiresRecomputation(SqlException failure) {
+        return failure.getState() == SqlState.SNAPSHOT_TOO_OLD || failure.getState() == SqlState.OUT_OF_MEMORY;
     }
 
     /** Returns what brings a copy that reflects {@code progress} to {@code timestamp}. */

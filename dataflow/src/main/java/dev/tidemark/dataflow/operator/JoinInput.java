@@ -5,7 +5,6 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,9 @@ record JoinInput(Node node, List<Integer> keyPositions, boolean indexed, boolean
         if (keyPositions.isEmpty()) {
             return evaluate(null, timestamp, execution);
         }
-        List<Row> keys = collectNewKeys(probes, probeKeys, new HashSet<>());
+        List<Row> keys = probes.stream()
+                .map(probe -> probeKeys.extractValues(probe, keyPositions))
+                .toList();
         return keys.isEmpty() ? Cursors.EMPTY : evaluate(keys, timestamp, execution);
     }
 

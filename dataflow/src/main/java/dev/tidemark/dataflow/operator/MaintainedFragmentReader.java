@@ -4,7 +4,6 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.AdditiveRows;
@@ -116,7 +115,7 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
         }
     }
 
-    /** Returns null if the definition must be evaluated, because it has errors or the history since {@code progress} is gone. */
+    /** Returns null if the definition must be evaluated, because it has errors or its changes cannot be computed. */
     private @Nullable UpdateCursor openCorrectedRows(
             Execution execution, long readTimestamp, long progress, long timestamp, long rowBudget) {
         ReadSpec spec = copies.createTableSpec(execution.getContext());
@@ -127,7 +126,7 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
         try {
             corrections = computeCorrections(execution, progress, timestamp, rowBudget);
         } catch (SqlException e) {
-            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+            if (!FragmentChanges.requiresRecomputation(e)) {
                 throw e;
             }
         } finally {

@@ -15,7 +15,7 @@ public interface Operator {
     /**
      * Returns rows at {@code timestamp}, and tracks them from then on.
      *
-     * @param keys values of the node's key columns, none of which was loaded before; or null, once, for all rows
+     * @param keys values of the node's key columns, possibly repeated, none of which was loaded before; or null, once, for all rows
      */
     UpdateCursor load(@Nullable List<Row> keys, long timestamp);
 

@@ -2,7 +2,6 @@ package dev.tidemark.gateway.view;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.operator.Cursors;
@@ -86,7 +85,7 @@ final class CopyMaintainer implements AutoCloseable {
                     progress,
                     timestamp);
         } catch (SqlException e) {
-            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD && e.getState() != SqlState.OUT_OF_MEMORY) {
+            if (!FragmentChanges.requiresRecomputation(e)) {
                 throw e;
             }
             LOG.warn(
