@@ -6,9 +6,11 @@ import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.plan.AccessPath;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,11 +33,19 @@ final class TableAccess {
     private final List<Integer> keyColumns;
     private final List<Integer> lookupColumns;
 
+    /** The conjuncts of the filter that read no column. Nothing is read unless they are true. */
+    private final List<Expression> guards;
+
     TableAccess(TableDefinition table, AccessPath path, @Nullable Expression filter, List<Integer> keyColumns) {
         this.table = table;
         this.access = new AccessPathEvaluator(path);
         this.equalityColumns = AccessPathEvaluator.getEqualityColumns(path);
         this.filter = filter;
+        this.guards = table.kind() != TableKind.BASE
+                ? List.of()
+                : Expressions.splitConjuncts(filter).stream()
+                        .filter(ColumnSets::readsNoColumn)
+                        .toList();
         this.keyColumns = keyColumns;
         this.lookupColumns = keyColumns.isEmpty() ? List.of() : findIndexPrefix(table, path, keyColumns);
     }
@@ -70,6 +80,12 @@ final class TableAccess {
     }
 
     KeyCondition evaluateAccessPath(StatementContext context) {
+        for (Expression guard : guards) {
+            if (Expressions.bindContext(guard, context) instanceof Expression.Constant value
+                    && !Boolean.TRUE.equals(value.value())) {
+                return new KeyCondition.Equal(table.primaryKey(), Set.of());
+            }
+        }
         return access.evaluate(context);
     }
 

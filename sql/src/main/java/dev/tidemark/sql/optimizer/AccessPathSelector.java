@@ -3,6 +3,7 @@ package dev.tidemark.sql.optimizer;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
@@ -38,12 +39,7 @@ final class AccessPathSelector {
         List<Read> best = List.of(selectRead(scan, predicates));
         if (!(best.getFirst().path() instanceof AccessPath.Equal)) {
             Optional<Expression> disjunction = predicates.stream()
-                    .filter(predicate -> predicate instanceof Expression.Or or
-                            && or.operands().size() <= MAX_SPLIT_DISJUNCTS
-                            && or.operands().stream()
-                                    .noneMatch(operand -> selectRead(scan, Expressions.splitConjuncts(operand))
-                                                    .path()
-                                            instanceof AccessPath.Full))
+                    .filter(predicate -> canSplit(scan, predicate))
                     .findFirst();
             if (disjunction.isPresent()) {
                 List<Read> split = splitDisjunction(scan, predicates, (Expression.Or) disjunction.get());
@@ -51,6 +47,17 @@ final class AccessPathSelector {
             }
         }
         return best;
+    }
+
+    private static boolean canSplit(Relation.Scan scan, Expression predicate) {
+        return predicate instanceof Expression.Or or
+                && or.operands().size() <= MAX_SPLIT_DISJUNCTS
+                && !ColumnSets.readsNoColumn(or)
+                && or.operands().stream()
+                        .allMatch(operand -> ColumnSets.readsNoColumn(operand)
+                                || !(selectRead(scan, Expressions.splitConjuncts(operand))
+                                                .path()
+                                        instanceof AccessPath.Full));
     }
 
     static double sumRowCounts(List<Read> reads) {
@@ -66,7 +73,9 @@ final class AccessPathSelector {
             List<Expression> conjuncts = new ArrayList<>(predicates);
             conjuncts.remove(position);
             conjuncts.addAll(position, Relations.concat(exclusions, Expressions.splitConjuncts(disjunct)));
-            reads.add(selectRead(scan, conjuncts));
+            Read read = selectRead(scan, conjuncts);
+            // In "$1 IS NULL OR id = $1" the first read is skipped, at no cost, whenever the statement is selective.
+            reads.add(ColumnSets.readsNoColumn(disjunct) ? new Read(read.path(), conjuncts, 0) : read);
             exclusions.add(Predicates.createIsNotTrue(disjunct));
         }
         return reads;

@@ -85,6 +85,15 @@ class OptimizerTest {
     }
 
     @Test
+    void boundsADateOrTimestampColumnThatIsComparedWithAnInstant() {
+        fixture.applyDdl("CREATE TABLE visits (day date PRIMARY KEY, at timestamp); CREATE INDEX ON visits (at)");
+        assertThat(fixture.explainStatement("DELETE FROM visits WHERE at < now()"))
+                .contains("Range scan on visits using visits_at_idx");
+        assertThat(fixture.explainStatement("DELETE FROM visits WHERE localtimestamp > day"))
+                .contains("Range scan on visits using visits_pkey");
+    }
+
+    @Test
     void keepsAPredicateAboveALimit() {
         assertThat(fixture.explainStatement(
                         "SELECT * FROM (SELECT * FROM holds ORDER BY reason LIMIT 5) h WHERE id = 1"))

@@ -70,6 +70,7 @@ class SelectiveStatementTest {
             index             | UPDATE shipments SET version = version + 1 WHERE truck_id = ?
             key range         | UPDATE shipments SET version = version + 1 WHERE id BETWEEN ? AND ? + 9
             OR of two indexes | UPDATE shipments SET version = version + 1 WHERE id = ? OR truck_id = ?
+            optional filter   | UPDATE shipments SET version = version + 1 WHERE 5 = ? + 6 OR truck_id = ?
             NOT EXISTS        | UPDATE shipments s SET dock = 1 WHERE truck_id = ? AND NOT EXISTS (SELECT FROM holds WHERE shipment_id = s.id)
             NOT IN            | UPDATE shipments SET dock = 2 WHERE truck_id = ? AND id NOT IN (SELECT shipment_id FROM holds)
             IN                | UPDATE shipments SET dock = 3 WHERE id IN (SELECT shipment_id FROM holds WHERE id = ?)

@@ -161,3 +161,16 @@ SELECT count(DISTINCT n) FROM b
 UPDATE b SET n = NULL WHERE x / 0 = NULL
 DELETE FROM nosuchtable
 TABLE a
+SET timezone = 'America/New_York'
+CREATE TABLE visits (at timestamp PRIMARY KEY, day date)
+CREATE INDEX ON visits (day)
+INSERT INTO visits SELECT t, t FROM unnest(ARRAY['2027-03-13'::timestamp, '2027-11-06']) d, generate_series(d, d + interval '2 days', interval '30 minutes') t
+SELECT count(*) FROM visits WHERE at >= '2027-03-14 07:00+00'::timestamptz
+SELECT count(*) FROM visits WHERE at <= '2027-03-14 07:00+00'::timestamptz
+SELECT count(*) FROM visits WHERE at = '2027-03-14 07:30+00'::timestamptz
+SELECT count(*) FROM visits WHERE '2027-11-07 05:30+00'::timestamptz < at
+SELECT count(*) FROM visits WHERE '2027-11-07 06:00+00'::timestamptz >= at
+SELECT count(*) FROM visits WHERE day >= '2027-03-14 05:00+00'::timestamptz AND day < '2027-11-07 00:01'::timestamp
+SELECT count(*) FROM visits WHERE at < 'infinity'::timestamptz AND at > '-infinity'::timestamptz
+SELECT count(*) FROM a WHERE 1 = 2 OR id = 4
+SELECT count(*) FROM a WHERE id = 4 OR 1 = 1
