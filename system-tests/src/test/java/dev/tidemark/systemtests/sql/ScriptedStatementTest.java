@@ -30,6 +30,9 @@ class ScriptedStatementTest {
     void agreesWithPostgres(String scriptName, boolean usesSimpleQueries) throws IOException, SQLException {
         SoftAssertions differences = new SoftAssertions();
         try (DatabasePair databases = new DatabasePair(cluster, usesSimpleQueries)) {
+            // With an index, PostgreSQL misses local times that a change to daylight saving time skips.
+            StatementOutcome.execute(
+                    databases.getPostgres(), "SET enable_indexscan = off; SET enable_bitmapscan = off", false);
             for (String text :
                     Resources.readLines(Resources.getResource(getClass(), scriptName), StandardCharsets.UTF_8)) {
                 boolean isOrdered = text.matches(".* ORDER BY [^)]*");
