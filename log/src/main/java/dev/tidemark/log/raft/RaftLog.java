@@ -280,8 +280,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         parts.feed().expirePolls();
         parts.leaderMonitor().checkLeader();
         RaftReplica current = replica;
-        if (current != null) {
-            current.checkDisk();
+        if (current != null && isServingPeers) {
+            current.runTick();
         }
     }
 

@@ -31,6 +31,7 @@ final class RaftNodeOptions extends NodeOptions {
 
     private final RpcClient rpcClient;
     private final LeaderMonitor leaderMonitor;
+    private final PauseDetector pauseDetector;
 
     /** The replica's storage, which exists before JRaft asks for it. */
     record Storage(LogStorage logStorage, SnapshotStorage snapshotStorage, RaftMetaStorage voteStorage)
@@ -56,7 +57,8 @@ final class RaftNodeOptions extends NodeOptions {
         }
     }
 
-    RaftNodeOptions(Storage storage, RpcClient rpcClient, LeaderMonitor leaderMonitor) {
+    RaftNodeOptions(Storage storage, RpcClient rpcClient, LeaderMonitor leaderMonitor, PauseDetector pauseDetector) {
+        this.pauseDetector = pauseDetector;
         this.rpcClient = rpcClient;
         this.leaderMonitor = leaderMonitor;
         setServiceFactory(storage);
@@ -64,7 +66,7 @@ final class RaftNodeOptions extends NodeOptions {
         setRaftMetaUri(STORAGE_URI);
         setSnapshotUri(STORAGE_URI);
         setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
-        setLeaderLeaseTimeRatio(100);
+
         setRpcDefaultTimeout(APPEND_TIMEOUT_MILLIS);
         setRpcInstallSnapshotTimeout(INSTALL_SNAPSHOT_TIMEOUT_MILLIS);
         setRpcProcessorThreadPoolSize(THREAD_POOL_SIZE);
@@ -84,6 +86,12 @@ final class RaftNodeOptions extends NodeOptions {
     /** JRaft reads this whenever it decides whether the leader is still valid. Its timers keep the initial value. */
     @Override
     public int getElectionTimeoutMs() {
-        return leaderMonitor.isLeaderGone() ? LeaderMonitor.SILENCE_MILLIS : ELECTION_TIMEOUT_MILLIS;
+        return leaderMonitor.isLeaderGone() ? LeaderMonitor.SILENCE_MILLIS : getLeaderLeaseTimeoutMs();
+    }
+
+    /** The time after which a leader that hears no majority steps down. No read relies on it. */
+    @Override
+    public int getLeaderLeaseTimeoutMs() {
+        return ELECTION_TIMEOUT_MILLIS + pauseDetector.getPauseMillis(System.nanoTime());
     }
 }

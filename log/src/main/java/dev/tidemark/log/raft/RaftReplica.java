@@ -51,6 +51,7 @@ final class RaftReplica implements AutoCloseable {
     private final LeadershipConfirmer confirmer;
     private final ApplyWaiters applyWaiters = new ApplyWaiters();
     private final DiskLagDetector diskLagDetector = new DiskLagDetector();
+    private final PauseDetector pauseDetector = new PauseDetector();
     private final Timer commitTimer;
 
     RaftReplica(RaftLog.Parts parts, Floor floor) {
@@ -82,7 +83,8 @@ final class RaftReplica implements AutoCloseable {
                         new RaftSnapshotStorage(store.getSnapshotFile()),
                         new RaftVoteStorage(store, parts.gate())),
                 rpcClient,
-                parts.leaderMonitor());
+                parts.leaderMonitor(),
+                pauseDetector);
         options.setFsm(stateMachine);
         options.setSnapshotIntervalSecs(parts.options().snapshotIntervalSeconds());
         options.setInitialConf(
@@ -161,8 +163,9 @@ final class RaftReplica implements AutoCloseable {
         });
     }
 
-    /** Gives up leadership if the local disk cannot keep up. One thread calls this periodically. */
-    void checkDisk() {
+    /** One thread calls this periodically after {@link #start}. A leader whose disk cannot keep up hands over. */
+    void runTick() {
+        pauseDetector.recordTick(System.nanoTime());
         long durableIndex = parts.store().getLastEntry().index();
         if (diskLagDetector.detectLag(System.nanoTime(), applyWaiters.getAppliedIndex(), durableIndex)
                 && stateMachine.findLeadership() != null) {

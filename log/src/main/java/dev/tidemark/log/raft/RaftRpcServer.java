@@ -2,6 +2,7 @@ package dev.tidemark.log.raft;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -71,7 +72,14 @@ final class RaftRpcServer implements AutoCloseable {
                 case AppendEntriesRequest append
                 when !RaftConversions.isHeartbeat(append) -> runInOrder(task, recordTail(append));
                 case InstallSnapshotRequest _ -> runInOrder(task, false);
-                default -> controlExecutor.execute(task);
+                default -> {
+                    // Anything but a heartbeat of the current term may hold the node's lock while it stores a term.
+                    if (!(request instanceof AppendEntriesRequest heartbeat
+                            && heartbeat.getTerm() == lastReceivedEntry.term())) {
+                        lastReceivedEntry = EntryId.ORIGIN;
+                    }
+                    controlExecutor.execute(task);
+                }
             }
         } catch (RejectedExecutionException overload) {
             responder.run(new Status(RaftError.EBUSY, "the log replica is stopped or overloaded"));
@@ -112,7 +120,7 @@ final class RaftRpcServer implements AutoCloseable {
                 openRequestCount.decrementAndGet();
             }
         };
-        if (openRequestCount.getAndIncrement() == 0 && isNonBlocking) {
+        if (openRequestCount.getAndIncrement() == 0 && isNonBlocking && node.getNodeState() == State.STATE_FOLLOWER) {
             countedTask.run();
             return;
         }

@@ -1,0 +1,61 @@
+# Failover of the log
+
+## Problem
+
+The write stall after the loss of the leader must be under 1 s at the median and 2 s at worst, yet a busy machine must
+not depose a healthy leader. One timeout cannot serve both.
+
+## What JRaft does by itself
+
+These figures follow from its source; we did not run them. A follower checks for an expired timeout T only once per T
+plus jitter, so it notices after T to 2T. A leader that cannot receive keeps sending heartbeats until it steps down, and
+the followers then wait again: about 3T. T = 300 ms would meet the target, and leaves little slack for a pause.
+
+## Choice
+
+T is 500 ms, and the delays around it are removed.
+
+| Change | Effect |
+|---|---|
+| Check six times per timeout | Detection at about 1.1 T. |
+| Probe a leader after 80 ms of silence; a refused connection shortens the timeout to 80 ms | A killed leader is replaced without waiting for T. A slow one still accepts connections. |
+| A leader that loses its quorum tells the followers | Saves the second T when only its inbound link is cut. |
+| The first candidacy lasts 200 to 280 ms, and later ones double | A split vote costs less, and slow disks can still finish an election. |
+| Heartbeats and votes have their own connection and thread | A backlog of entries causes no election. |
+| The term and vote are written in place | No rename, so no file system journal commit in an election. |
+
+The early election still begins with a pre-vote. Sending TimeoutNow to one follower was considered and dropped: it skips
+the pre-vote, and wastes a whole timeout if that follower's log is behind.
+
+## Measurements
+
+`LogBenchmark ... failover`: three processes, an entry every 5 ms, the longest silence at a cursor over 11 faults, in ms.
+Other jobs shared the 32 cores.
+
+| Version | Load average | Killed | Paused | Stopped in order |
+|---|---|---|---|---|
+| Candidacy of 500 to 700 ms | 60 to 100 | median 401, worst 974 | 564, 719 | 100, 381 |
+| Candidacy of 200 to 280 ms, beside twelve starting JVMs | 90 to 180 | 623, 1,948 | 602, 692 | |
+
+The first row's three slow kills (729, 916 and 974 ms) look like split votes, which is why the candidacy was shortened.
+The second row does not test that change: the machine was so busy that an ordinary commit took 140 ms.
+
+## Pauses of the local process
+
+On a machine with a load average of 140 to 300, benchmark clusters changed leaders without any fault; one reached term
+10 during its warm-up. When a process does not run for 500 ms, its timers fire before it reads the heartbeats that are
+waiting. `PauseDetector` now adds a pause of the local process to both timeouts for the next 250 ms.
+
+| All three replicas stopped for 1 s, 8 times | Elections |
+|---|---|
+| Without the detector | 8 |
+| With it | 0 |
+
+A leader that alone does not run for 500 ms is still replaced, as it must be.
+
+## A stalled disk on the leader
+
+Two followers form a majority without the leader's disk, so a hung `fdatasync` there stalls nothing at first. Unwritten
+entries then pile up until JRaft's memory limit refuses every append, with the leader still in office. The leader now
+hands over when an entry that it applied is not on its disk 1 s later. With `fdatasync` blocked by a preloaded library,
+the transfer began after 1.05 s and took 125 ms. The test is relative, so equally slow disks cause no transfer.

@@ -1,0 +1,61 @@
+# The rejoin gate
+
+## Problem
+
+Raft assumes that a disk never forgets. Let replicas A and B acknowledge 100 entries while C is cut off, then kill A and
+restart B with an empty or old disk. B and C elect a leader, and the entries are gone. `RejoinGateTest` builds this case
+with an empty, old, truncated and corrupt disk. With the operator override, which turns the gate off, 10 of 110
+acknowledged entries survive.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Gate only a disk that is empty or fails a checksum | An old disk passes every local check. |
+| Ask a majority of the others for their term and last entry | Not enough with five replicas; see below. |
+| The same, after waiting longer than any election lasts | Depends on clocks, and a paused candidate breaks it. |
+| Incarnation numbers in every vote and acknowledgment | Correct, but JRaft would have to discard votes that it has counted. |
+| Rejoin as a learner through two membership changes | Needs a leader, so it does not cover a full restart. |
+| A barrier entry from the leader, or else reports from all replicas | Chosen. It lies wholly outside JRaft. |
+
+Asking a majority was the first design, and it is wrong. R votes for C in term 7, restarts empty, and asks D, E and F,
+who are still in term 6. R then votes for E in term 7, while C's delayed request reaches D. Both C and E have three
+votes. An acknowledgment in flight fails the same way.
+
+The barrier closes this. It is created after R's restart and committed without R, so it is on a majority of the others.
+Every quorum that contains R's old vote overlaps that majority in some replica. That replica either voted first and
+would have refused the barrier, or stored the barrier first and refuses the candidate.
+
+Without a leader, reports from all replicas serve instead: a candidate stores its term before it asks for votes, so no
+forgotten vote is in a term above the highest reported one.
+
+## Details that a first version would miss
+
+- A leader sends an entry before its own disk has it. Its report must include the last entry that it has *sent*, because
+  it may still commit that entry with the acknowledgment of the replica's previous incarnation.
+- That entry can then vanish in a crash, and a floor that nobody reaches would block elections for good. So a replica
+  that has not caught up keeps polling, and a later complete set of reports may lower its floor.
+- "Do not vote until caught up" deadlocks a full restart: the most up-to-date replica needs the votes of lagging ones. A
+  replica votes as if its log ended at the floor, which is all that Raft's election argument needs.
+- JRaft elects the sole member of a one-node configuration without any request, and an old disk can hold such a
+  configuration. The vote storage therefore refuses a vote for oneself below the floor.
+- The loss of data is recorded before recovery repairs a file. Otherwise a second restart sees an intact disk.
+- An override adds 2^20 to the term. Otherwise an absent replica could return with other entries under the same term and
+  index, and log matching would accept them.
+
+## Cost
+
+With three replicas, one that restarts while another is down must wait, even if its disk is fine. No protocol can avoid
+that without trusting the disk. When two of three disks are known to be lost, we wait for an operator instead of
+recovering from the third, because nothing shows that the third did not lag.
+
+## Evidence
+
+| Change to the product | Tests of `RejoinGateTest` that fail, of 9 |
+|---|---|
+| None | 0 |
+| Admit a replica with whichever peers answer | 7 |
+| Keep that rule, but vote for any candidate | 5 |
+
+`LogFaultTest` runs seeded partitions, kills, full restarts and empty or old disks on three and five replicas. It checks
+that no acknowledged entry is lost, no rejected one is applied, no read is stale and the feed has no gap.

@@ -1,0 +1,79 @@
+# The log's commit path, storage and feed
+
+## Where the time goes
+
+We expected the disk to dominate. It does not. One write and sync of a preallocated file, p50 in ms:
+
+| | 4 KB | 32 KB | 128 KB | 1 MB |
+|---|---|---|---|---|
+| Buffered write and `fdatasync` | 0.13 | 0.13 | 0.15 | 0.57 |
+| `O_DIRECT` and `O_DSYNC` | 0.11 | 0.11 | 0.12 | 0.29 |
+
+Direct I/O gains only on large writes, and would send every catch-up read to the device, so writes stay buffered.
+
+A commit of 4 KB took 1.04 ms at p50, against a floor of about 0.25 ms for one sync and one round trip. The rest is ten
+thread hand-offs. Three of them could be removed without changing JRaft:
+
+| Version | Change |
+|---|---|
+| a | The first version. |
+| b | JRaft's append thread sends to idle followers itself, instead of waking a pool thread. |
+| c | Also, the I/O thread handles the acknowledgment of a follower that does not lag. |
+| d | Also, a follower's I/O thread handles a request that continues the previous one. |
+
+The gain of each step is **not established**. Only a busy machine was available, and its load moved the results more than
+the changes did. Commit of 4 KB, p50 in ms:
+
+| Run | Load average | a | b | c | d |
+|---|---|---|---|---|---|
+| One after another | 37 to 55 | 1.37 | 0.93 | 1.14 | 1.16 |
+| One after another | 88 to 134 | 8.1 | 3.4 | 6.3 | 14.1 |
+| All four at once | 90 | 58 | 21 | 36 | 17 |
+| All four at once | 96 | 24 | 21 | 17 | 19 |
+| All four at once | 124 | 21 | 17 | 23 | 15 |
+| All four at once | 149 | 57 | 73 | 66 | 45 |
+
+Version d beat version a in all four simultaneous runs, and is the one that ships.
+
+The remaining hand-offs are JRaft's three ring buffers and the transport's event loops. Removing them means a Raft of our
+own on one thread, which is the next step if the log's millisecond ever matters.
+
+## Small entries during a sweep
+
+2,000 entries/s of 1 KB beside 300 MB/s of chunks, version a, on an idle machine:
+
+| Chunk entries | Small entries, p50 / p99 ms | Proposal to cursor, all entries, p50 / p99 ms |
+|---|---|---|
+| 1 MB, 4 in flight | 8.7 / 22.5 | 14.8 / 41.6 |
+| 128 KB, 8 in flight | 2.2 / 17.1 | 2.9 / 10.7 |
+
+One ordered log cannot let a small entry pass a large one, and each stage handles a whole entry before the next stage
+starts. The aim of about 1 ms during a sweep is missed; small chunks come closest.
+
+## Snapshots wait for the truncation limit
+
+The plan was to snapshot freely and keep older entries on disk for the feed. But JRaft sends its snapshot to any
+follower that is behind it, so each wiped replica would leave one copy fewer of entries that workers still need. Three
+disk replacements, each followed by a full recovery, could lose them all.
+
+A snapshot is now captured and then held, uncompleted, until truncation is allowed up to its timestamp. No snapshot is
+ever ahead of the limit, so a recovered replica has every needed entry. The price is that a restart replays the retained
+log, and that a replica retains up to two checkpoint intervals more than the limit requires.
+
+## Reads
+
+JRaft's ReadIndex passes through a ring buffer and takes each follower's replicator lock while it holds the node's lock.
+A lagging follower's replicator holds its lock during disk reads, so one slow follower could delay all reads and appends.
+We run the same quorum round ourselves on the I/O threads, from the stored term. A client gets a read timestamp in 0.42
+ms at p50 and 0.83 ms at p99, two round trips in all.
+
+## The feed
+
+Long polls were chosen over push: the request is the flow control, the replica keeps no state per cursor, and entries
+that commit between two polls form a batch. Delivery adds 0.2 to 0.3 ms to a commit.
+
+A short request timeout would detect a paused replica, but would also abandon a 64 MB response again and again. So a
+cursor hedges after 100 ms and abandons nothing. During an election it is then already polling the next leader.
+
+A replica can apply an entry before its own disk has it, while the disk still holds an overwritten entry at that index.
+The feed therefore records the applied term of each run of indexes and checks disk reads against it.
