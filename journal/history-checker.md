@@ -41,3 +41,16 @@ The server has no fault switches.
 `AS OF` timestamps were first drawn up to 2,000,000 below the highest one received. Exactly 60 s after the leader's clock
 had jumped forward and back, such reads failed as too old: timestamps had nearly stopped, so that difference spanned more
 than a minute. The draw is now bounded by elapsed time as well.
+
+## Sessions that drifted to one gateway
+
+Two runs measured stalls of 3.4 and 4.6 s when the leader was cut off, although a new leader was elected within a second.
+Sessions moved to the next host after each kill and never returned, so they could all end up on the node that was cut off.
+They now return to their initial host.
+
+## Which files to corrupt
+
+Three files drawn uniformly were always worker run files, so the log was never hit. Drawing by top-level entry then damaged
+both copies of the identity file, and the node refused to start and asked for an empty directory. That refusal is
+intended, because such a directory cannot be told from another cluster's. The fault now damages one file in every
+directory, which hits the log and every partition each time, but never both identity files.

@@ -26,6 +26,7 @@ public final class Session implements AutoCloseable {
     private final List<String> setupStatements;
     private final ClientCounters counters;
     private final List<String> notices = new ArrayList<>();
+    private final int initialHostIndex;
     private int hostIndex;
     private @Nullable Connection connection;
 
@@ -41,6 +42,7 @@ public final class Session implements AutoCloseable {
             List<String> setupStatements,
             ClientCounters counters) {
         this.url = url;
+        this.initialHostIndex = hostIndex;
         this.hostIndex = hostIndex;
         this.socketTimeout = socketTimeout;
         this.setupStatements = setupStatements;
@@ -162,6 +164,14 @@ public final class Session implements AutoCloseable {
     /** Returns the latest value of a ParameterStatus on the current connection, or null if it has none. */
     public @Nullable String getParameterStatus(String name) {
         return connection instanceof PGConnection pgConnection ? pgConnection.getParameterStatus(name) : null;
+    }
+
+    /** Undoes earlier failovers, which would otherwise concentrate the sessions on the hosts that have not failed. */
+    public void returnToInitialHost() {
+        if ((hostIndex - initialHostIndex) % url.jdbcUrls().size() != 0) {
+            close();
+            hostIndex = initialHostIndex;
+        }
     }
 
     /** Discards the connection; the next statement connects to the next host. */

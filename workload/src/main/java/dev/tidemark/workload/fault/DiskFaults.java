@@ -1,5 +1,7 @@
 package dev.tidemark.workload.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tidemark.workload.cluster.Subprocess;
@@ -10,16 +12,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Changes the data directory of a stopped node. */
 final class DiskFaults {
-    private static final int CORRUPTED_FILE_COUNT = 4;
 
     private DiskFaults() {}
 
@@ -37,7 +37,7 @@ final class DiskFaults {
         Files.move(replacement, directory, StandardCopyOption.REPLACE_EXISTING);
     }
 
-    /** Truncates a few random files or inverts a byte in them, and returns what it did. */
+    /** Truncates one random file of each directory or inverts a byte in it, and returns what it did. */
     static List<String> corruptFiles(Path directory, RandomGenerator random) throws IOException {
         List<Path> files;
         try (Stream<Path> paths = Files.walk(directory)) {
@@ -46,18 +46,12 @@ final class DiskFaults {
                     .sorted()
                     .toList();
         }
-        // One top-level entry is drawn first, so that a store with few files is hit as often as one with many.
-        List<List<Path>> stores = List.copyOf(files.stream()
+        Map<Path, List<Path>> filesByDirectory = files.stream()
                 .collect(Collectors.groupingBy(
-                        path -> directory.relativize(path).getName(0), TreeMap::new, Collectors.toList()))
-                .values());
+                        path -> requireNonNull(path.getParent()), TreeMap::new, Collectors.toList()));
         List<String> changes = new ArrayList<>();
-        Set<Path> selectedFiles = new TreeSet<>();
-        for (int count = 0; count < CORRUPTED_FILE_COUNT; count++) {
-            List<Path> store = stores.get(random.nextInt(stores.size()));
-            selectedFiles.add(store.get(random.nextInt(store.size())));
-        }
-        for (Path path : selectedFiles) {
+        for (List<Path> siblings : filesByDirectory.values()) {
+            Path path = siblings.get(random.nextInt(siblings.size()));
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
                 // Low offsets are more likely, because the end of a preallocated file holds no data.
                 long offset = (long) (Math.pow(random.nextDouble(), 3) * file.length());

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 /** Sends operations once each, resolves their outcomes, and records them as events. Confined to one thread. */
 final class HistorySession implements AutoCloseable {
     private static final Duration SLOW_OPERATION_THRESHOLD = Duration.ofSeconds(10);
+    private static final int OPERATIONS_PER_REBALANCE = 20;
     private static final int MAX_LOGGED_LENGTH = 500;
     private static final String COMMIT_NOTICE_PREFIX = "committed at timestamp ";
     private static final String COMMIT_TIMESTAMP = "tidemark.commit_timestamp";
@@ -97,6 +98,9 @@ final class HistorySession implements AutoCloseable {
      * @throws SQLException if no host accepts a connection, or an outcome cannot be looked up, within the retry timeout
      */
     boolean sendOperation(Operation operation) throws SQLException {
+        if (random.nextInt(OPERATIONS_PER_REBALANCE) == 0) {
+            session.returnToInitialHost();
+        }
         client.callWithRetries(Session::connectToAnyHost);
         Request request = new Request(operation);
         List<StatementResult> results;
