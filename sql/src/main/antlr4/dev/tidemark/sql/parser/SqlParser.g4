@@ -13,7 +13,7 @@ dataStatement
     | COPY (qualifiedName nameList? | subquery) direction=(FROM | TO)
         (stream=(STDIN | STDOUT) | PROGRAM? STRING)
         WITH? ('(' option (',' option)* ')' | legacyCopyOption*)                      # copy
-    | TRUNCATE TABLE? qualifiedName (',' qualifiedName)* (CONTINUE IDENTITY)? (CASCADE | RESTRICT)?  # truncate
+    | TRUNCATE TABLE? ONLY? qualifiedName (',' qualifiedName)* (CONTINUE IDENTITY)? (CASCADE | RESTRICT)?  # truncate
     | SUBSCRIBE TO? (qualifiedName | subquery) (WITH '(' option (',' option)* ')')?
         (AS OF asOf=operand)? (UP TO upTo=operand)?                                   # subscribe
     ;

@@ -9,11 +9,13 @@ import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.function.ResolvedCall;
+import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -115,22 +117,17 @@ final class CallBinder {
                 .toList();
     }
 
+    /** An aggregate over only the columns of an enclosing query belongs to that query. */
     private Expression bindAggregate(ExpressionNode.Call call) {
-        Grouping grouping = clause.grouping();
-        if (grouping == null) {
-            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clause.name());
-        }
-        String name = call.name().name();
-        if (name.equals("count") && call.arguments().isEmpty() && !call.star()) {
+        if (call.name().name().equals("count") && call.arguments().isEmpty() && !call.star()) {
             throw new SqlException(
                     SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
         }
         ExpressionBinder inputBinder = new ExpressionBinder(
-                context,
-                binder.getScope(),
-                Clause.createRowClause("the arguments of an aggregate function", clause.requireDeferred()));
+                context, binder.getScope(), new Clause(clause.name(), clause.deferred(), false, null));
         List<Expression> arguments = inputBinder.bindAll(call.arguments());
-        ResolvedCall resolved = context.getFunctions().resolveAggregate(name, arguments);
+        ResolvedCall resolved =
+                context.getFunctions().resolveAggregate(call.name().name(), arguments);
         List<AggregateCall.Ordering> order = call.order().stream()
                 .map(item -> new AggregateCall.Ordering(
                         context.resolveUnknown(inputBinder.bind(item.expression())),
@@ -142,18 +139,28 @@ final class CallBinder {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
         }
+        Expression filter = call.filter() == null ? null : inputBinder.bindCondition(call.filter(), "FILTER");
+        SqlType type = resolved.types().getFirst();
+        Grouping grouping = findGrouping(
+                new AggregateCall(resolved.function(), resolved.arguments(), call.distinct(), filter, type, order)
+                        .getOperands());
         if (!ORDERED_AGGREGATES.contains(resolved.function())) {
             order = List.of();
         } else if (order.isEmpty() && !call.distinct()) {
             order = grouping.getInputOrder();
         }
-        Expression filter = call.filter() == null ? null : inputBinder.bindCondition(call.filter(), "FILTER");
         return grouping.addAggregate(new AggregateCall(
-                resolved.function(),
-                resolved.arguments(),
-                call.distinct(),
-                filter,
-                resolved.types().getFirst(),
-                context.toSortKeys(order)));
+                resolved.function(), resolved.arguments(), call.distinct(), filter, type, context.toSortKeys(order)));
+    }
+
+    private Grouping findGrouping(List<Expression> operands) {
+        DeferredColumns deferred = clause.deferred();
+        boolean hasSubquery = deferred != null && operands.stream().anyMatch(deferred::isReadBy);
+        Grouping grouping =
+                binder.getScope().findGrouping(hasSubquery ? new BitSet() : ColumnSets.collectIds(operands));
+        if (grouping == null) {
+            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clause.name());
+        }
+        return grouping;
     }
 }

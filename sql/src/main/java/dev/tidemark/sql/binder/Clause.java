@@ -10,22 +10,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the name in error messages
  * @param deferred null if subqueries are not allowed
- * @param grouping null if aggregates are not allowed
  * @param rowIdentity the columns that tell rows apart for volatile calls: none if there is one row, and null if a row number must do
  */
 record Clause(
         String name,
         @Nullable DeferredColumns deferred,
-        @Nullable Grouping grouping,
         boolean allowsSetFunctions,
         @Nullable List<Expression> rowIdentity) {
-    /** Returns a clause that allows subqueries, but neither aggregates nor set-returning functions. */
+    /** Returns a clause that allows subqueries, but no set-returning functions. */
     static Clause createRowClause(String name, DeferredColumns deferred) {
-        return new Clause(name, deferred, null, false, null);
+        return new Clause(name, deferred, false, null);
     }
 
     static Clause createScalarClause(String name) {
-        return new Clause(name, null, null, false, List.of());
+        return new Clause(name, null, false, List.of());
     }
 
     DeferredColumns requireDeferred() {

@@ -44,25 +44,23 @@ final class Grouping {
     }
 
     Column addAggregate(AggregateCall call) {
-        List<Expression> operands = call.getOperands();
-        BitSet readIds = ColumnSets.collectIds(operands);
-        if (!readIds.isEmpty()
-                && !readIds.intersects(Relations.getOutputIds(source.relation()))
-                && operands.stream().noneMatch(deferred::isReadBy)) {
-            throw SqlException.createUnsupported("an aggregate over only the columns of an outer query");
-        }
         return aggregates.computeIfAbsent(call, _ -> context.getPlanning().createColumn(call.type()));
     }
 
     /** Sets the rows to group, after all aggregates have been added. */
     void setInput(Relation rows, List<Expression> keys) {
         BitSet aggregateIds = ColumnSets.collectIds(List.copyOf(aggregates.values()));
-        if (keys.stream().anyMatch(key -> ColumnSets.readsAny(key, aggregateIds))) {
-            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
-        }
+
         List<Expression> operands = new ArrayList<>(keys);
         aggregates.keySet().forEach(call -> operands.addAll(call.getOperands()));
         Projection projection = context.getPlanning().materialize(deferred.attachColumns(rows, operands), keys);
+        // Attaching the subqueries of the operands has brought their references to aggregates into the input.
+        if (Relations.collectAllIds(projection.relation()).intersects(aggregateIds)
+                || ColumnSets.collectIds(operands).intersects(aggregateIds)) {
+            throw new SqlException(
+                    SqlState.GROUPING_ERROR,
+                    "aggregate functions are not allowed in GROUP BY or in the arguments of another one");
+        }
         for (int index = 0; index < keys.size(); index++) {
             keysByExpression.put(keys.get(index), projection.columns().get(index));
         }

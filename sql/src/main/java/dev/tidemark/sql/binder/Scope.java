@@ -8,6 +8,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.syntax.ExpressionNode;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,7 @@ final class Scope {
     private final @Nullable CommonTable commonTable;
     private final @Nullable List<Expression> macroArguments;
     private @Nullable Map<String, List<Field>> fieldsByName;
+    private @Nullable Grouping grouping;
 
     /**
      * A visible column.
@@ -80,6 +82,24 @@ final class Scope {
         return new Scope(this, childFields, null, macroArguments);
     }
 
+    /** Returns the scope of clauses that may have aggregates over {@code childFields}, also inside their subqueries. */
+    Scope createGroupedChild(List<Field> childFields, Grouping childGrouping) {
+        Scope child = createChild(childFields);
+        child.grouping = childGrouping;
+        return child;
+    }
+
+    /** Returns the grouping of the innermost query level that has one of the columns {@code ids}, or else of this one. It is null where aggregates are not allowed. */
+    @Nullable
+    Grouping findGrouping(BitSet ids) {
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            if (scope.fields.stream().anyMatch(field -> ids.get(field.column().index()))) {
+                return scope.grouping;
+            }
+        }
+        return grouping;
+    }
+
     Scope addCommonTable(CommonTable table) {
         return new Scope(this, List.of(), table, macroArguments);
     }
@@ -131,6 +151,9 @@ final class Scope {
             throw createMissingRelationError(relationName)
                     .withPosition(reference.position())
                     .toException();
+        }
+        if (reference.name().equals("current_time")) {
+            throw SqlException.createUnsupported("CURRENT_TIME");
         }
         if (hasOwnRelation(reference.name())) {
             throw SqlException.createUnsupported("a whole-row reference");

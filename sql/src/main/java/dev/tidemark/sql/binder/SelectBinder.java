@@ -26,6 +26,7 @@ final class SelectBinder {
     private final DeferredColumns deferred;
     private final FromBinder.Source source;
     private final Scope scope;
+    private final Scope groupedScope;
     private final Grouping grouping;
     private Relation relation;
     private List<Expression> outputs = List.of();
@@ -39,6 +40,7 @@ final class SelectBinder {
         source = new FromBinder(context, outer).bindFromList(select.from());
         scope = outer.createChild(source.fields());
         grouping = new Grouping(context, deferred, source);
+        groupedScope = outer.createGroupedChild(source.fields(), grouping);
         relation = source.relation();
     }
 
@@ -48,7 +50,7 @@ final class SelectBinder {
             throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
         }
         ExpressionBinder binder =
-                new ExpressionBinder(context, scope, new Clause("a select list", deferred, grouping, true, null));
+                new ExpressionBinder(context, groupedScope, new Clause("a select list", deferred, true, null));
         SelectList list = SelectList.bindItems(select.items(), binder);
         if (select.where() != null) {
             relation = deferred.applyFilter(
@@ -58,7 +60,7 @@ final class SelectBinder {
         }
         Expression having = select.having() == null
                 ? Expressions.TRUE
-                : new ExpressionBinder(context, scope, new Clause("HAVING", deferred, grouping, false, null))
+                : new ExpressionBinder(context, groupedScope, Clause.createRowClause("HAVING", deferred))
                         .bindCondition(select.having(), "HAVING");
         outputs = list.outputs();
         order = list.bindOrder(orderItems, binder);

@@ -31,8 +31,7 @@ final class TableFunctionBinder {
         this.context = context;
         planning = context.getPlanning();
         deferred = new DeferredColumns(context);
-        binder =
-                new ExpressionBinder(context, scope, new Clause("functions in FROM", deferred, null, false, List.of()));
+        binder = new ExpressionBinder(context, scope, new Clause("functions in FROM", deferred, false, List.of()));
     }
 
     FromBinder.Source bindFunction(FromNode.TableFunction node) {

@@ -19,7 +19,7 @@ final class ValuesBinder {
     ValuesBinder(BindContext context, Scope scope) {
         planning = context.getPlanning();
         deferred = new DeferredColumns(context);
-        binder = new ExpressionBinder(context, scope, new Clause("VALUES", deferred, null, false, List.of()));
+        binder = new ExpressionBinder(context, scope, new Clause("VALUES", deferred, false, List.of()));
     }
 
     static int getWidth(QueryNode.ValuesList values) {

@@ -69,7 +69,7 @@ final class WriteTarget {
     /** See {@link Clause#rowIdentity}. */
     ExpressionBinder createBinder(String clauseName, List<Scope.Field> fields, @Nullable List<Expression> rowIdentity) {
         return new ExpressionBinder(
-                context, outer.createChild(fields), new Clause(clauseName, deferred, null, false, rowIdentity));
+                context, outer.createChild(fields), new Clause(clauseName, deferred, false, rowIdentity));
     }
 
     /** Returns the value of the column at {@code position} in a row that does not specify it. */

@@ -60,7 +60,20 @@ final class UnsupportedSyntax {
             new Feature("@0[XOB]\\b", "a non-decimal integer literal"),
             new Feature("IS (NOT )?@(JSON|DOCUMENT|NORMALIZED)", "this IS predicate"),
             new Feature("@USING [<>]", "ORDER BY with USING"),
-            new Feature("\\) @WHERE", "a predicate in this position"),
+            new Feature("\\) @WHERE", "a WHERE clause in this position"),
+            new Feature(
+                    "(INTERVAL( \\?)?|YEAR|DAY|HOUR|MINUTE) @(YEAR|MONTH|DAY|HOUR|MINUTE|SECOND|TO)\\b",
+                    "an interval with a range of fields"),
+            new Feature("ZONE INTERVAL @", "a time zone that is given as an interval"),
+            new Feature("AT @LOCAL", "AT LOCAL"),
+            new Feature("\\d , @-", "a negative type modifier"),
+            new Feature("CONFLICT \\( \\w+ @\\(", "an expression as a conflict target"),
+            new Feature("SET \\w+ @[.\\[]", "an assignment to part of a column"),
+            new Feature(
+                    "\\w \\( \\w+ @(INT|INTEGER|BIGINT|TEXT|NUMERIC|BOOLEAN|UUID|JSONB|DATE|TIMESTAMPTZ)\\b",
+                    "a column definition list"),
+            new Feature("EXPLAIN( \\w+)? @(EXECUTE|CREATE|DECLARE|MERGE)", "EXPLAIN of this statement"),
+            new Feature("\\w @(RE)?SET \\(", "a storage parameter"),
             new Feature("@INTO", "SELECT INTO"));
 
     private static final Pattern ALTERATION = Pattern.compile(

@@ -115,6 +115,13 @@ class StatementParserTest {
             ALTER TABLE t ALTER a TYPE text                          | TYPE
             CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ $$      | FUNCTION
             MERGE INTO t USING u ON true WHEN MATCHED THEN DELETE    | MERGE
+            SELECT interval '1-2' year to month                      | range of fields
+            CREATE TABLE t (a interval day)                          | range of fields
+            SELECT * FROM f() AS r (a int)                           | column definition list
+            INSERT INTO t VALUES (1) ON CONFLICT (abs(a)) DO NOTHING | conflict target
+            UPDATE t SET a[1] = 2                                    | part of a column
+            ALTER TABLE t SET (fillfactor = 50)                      | storage parameter
+            EXPLAIN EXECUTE p                                        | EXPLAIN of
             LOCK TABLE t                                             | LOCK
             COPY t FROM 'shipments.csv'                              | server-side file
             """)

@@ -38,6 +38,7 @@ class PlannerRobustnessTest {
             "CREATE TABLE t ( a serial PRIMARY KEY , b numeric ( 5 , 2 ) DEFAULT 1 CHECK ( b > a ) , c text NOT NULL , UNIQUE ( b , c ) )",
             "ALTER TABLE reroutes ADD COLUMN z int DEFAULT 3 UNIQUE , ALTER z SET NOT NULL , ADD CHECK ( z > 0 )",
             "CREATE MATERIALIZED VIEW m ( a ) AS SELECT reason , min ( id ) FROM held GROUP BY reason",
+            "SELECT ( SELECT max ( h . id ) + count ( position ) FROM stops WHERE truck_id < sum ( ( SELECT h . id ) ) ) , min ( id ) FROM holds h GROUP BY reason ORDER BY 1",
             "COPY stops ( code ) FROM STDIN ( FORMAT csv , HEADER )",
             "PREPARE p ( int ) AS SELECT /* c */ \"id\" FROM holds ; SET a . b TO - 1 , on");
 

@@ -86,6 +86,11 @@ SELECT count(*) FROM a GROUP BY 1
 SELECT x FROM a GROUP BY 'x'
 SELECT sum(count(*)) FROM a
 SELECT sum(s) FROM a
+SELECT (SELECT max(a.id)) FROM a
+SELECT x, (SELECT count(*) + max(a.id) FROM b WHERE b.id <= min(a.id)) FROM a GROUP BY x HAVING EXISTS (SELECT FROM b WHERE b.id >= count(a.s))
+SELECT id FROM a WHERE (SELECT max(a.id)) > 0
+SELECT sum((SELECT max(a.id))) FROM a
+SELECT (SELECT max(a.id)) FROM a GROUP BY 1
 SELECT count(*) FROM b GROUP BY n
 SELECT x FROM a GROUP BY x ORDER BY count(*) DESC, x
 SELECT id AS x FROM a ORDER BY x DESC

@@ -1,0 +1,87 @@
+# Parser and planner
+
+## Problem
+
+Every statement must become a plan of a few incremental operators, with no nested loops: a dataflow cannot run a subquery
+once per row, because it could not then catch up from changes. The plan travels with commit requests and is evaluated again
+on the sequencer, so it must be small and the same on every node. Text comes from clients, so no input may overflow the
+stack or take exponential time.
+
+## Columns: ids, not positions
+
+The first contract had positional columns in expressions, with `OuterColumn(depth, index)` and `Subquery(plan)` nodes for
+the planner to remove. Before writing it I listed what each rewrite would have to do: every pushdown, join reordering and
+decorrelation step must renumber every expression above and below it, at every depth. With ids that are unique in the
+statement, an expression stays valid wherever it moves, and a correlated reference is a column that no input defines.
+The cost is a second tree (`Relation`), one pass that turns ids into positions, and one that turns a stored view back.
+The two expression nodes were deleted unused.
+
+## Subqueries
+
+Options considered:
+
+| Option | Why not, or why |
+|---|---|
+| Only the patterns that become semi, anti and left joins | Refuses `WHERE x < outer.y` under an aggregate or LIMIT, which is ordinary SQL. |
+| Always join with the distinct outer values (the domain) | General, but reads the outer side twice. `NOT EXISTS` by key would have three reads, not two that overlap. |
+| Lift the correlated predicates where possible, else use the domain | Chosen. |
+
+`IN`, `NOT IN`, `ANY` and `ALL` have no operator of their own. Each is written as a three-valued formula over EXISTS tests,
+and the general simplifier, which knows that NULL and FALSE both reject a row, reduces `IN` to one semi join and `NOT IN`
+over NOT NULL columns to one anti join. A scalar subquery is `count(*)` and `min(value)` with the cardinality error in a
+CASE, so it fails only if the value is used.
+
+What went wrong:
+
+- **Domains grew exponentially.** Each domain copies the outer input, which contains the earlier subqueries and their domains.
+  In the first differential run, 4 of 20 seeds hit the limit of 10,000 operators. A domain may be a superset, so it is now
+  taken from below any operator whose subtree has more than 24 operators. After that change alone, 0 of 30 seeds hit the
+  limit. Small inputs keep their selective filters, which is what makes the lookup cheap.
+- **Two copies of a LIMIT could differ.** Ties are broken by the remaining columns, and column pruning leaves other columns in
+  each copy. The random tests could not find this, because their LIMITs have a total order; I found it by reading how the
+  operator breaks ties. Any tree that is copied now gets a total order first. My first version did that for every WITH query,
+  which would have made `WITH batch AS (SELECT ... LIMIT 1000) DELETE ...` sort all matching rows; now the statement is bound
+  again only if a WITH query with a LIMIT turns out to have two references.
+- **Binding a WITH query once per reference** gave each `random()` in it its own call site, so a self-join saw different
+  values. It is bound once and copied.
+
+## ON CONFLICT
+
+It is a join with the table. Two guesses were wrong:
+
+- I first refused every DO UPDATE whose rows repeat a key. PostgreSQL refuses only if an earlier one of them took effect, so
+  a batch of stale duplicates with a WHERE clause succeeds there. The differential test found it on seed 6.
+- For DO NOTHING with several constraints, removing duplicates by one constraint after the other is wrong: a row can be
+  removed by a row that is itself skipped later. That case passes all rows, in order, through one function.
+
+## Join order without statistics
+
+Statistics would make plans differ between gateways and over time, and would need their own maintenance under ingest. The
+cost model only ranks key, index, range and scan. It cannot know that an unindexed table is tiny, but such a table is also
+cheap to scan. Left, semi and anti joins are ordered together with inner joins, and a semi join on equalities can come first
+as a DISTINCT, which is what `WHERE id IN (SELECT ... LIMIT n)` needs.
+
+The plan tests showed one gap: a selective EXISTS with an extra inequality scanned the outer table. It now also drives the
+join through a copy that has only the equalities.
+
+Bounds for `timestamp_column < now()` are derived with the zone offsets three days either side. The comparison test of
+this disagreed with PostgreSQL by one row inside a daylight saving gap; with its index scans turned off, PostgreSQL gives
+our answer.
+
+## Grammar
+
+In SQL, a run of opening parentheses may start an expression, a query or a join, and a generated ALL(*) parser decides by
+looking ahead to the matching one, caching a state for each shape that it meets. One linear pass over the tokens marks the
+parentheses that open a query, after which the fast SLL mode is enough. Unsupported syntax is not in the grammar: a table of
+word patterns around the failing token tells it from a mistake, which keeps the grammar near 250 lines.
+
+CPU time per statement, from `PlanningBenchmark`, one run on a busy machine:
+
+| Statement | Normalize literals | Parse | Plan |
+|---|---|---|---|
+| Point UPDATE | 3.6 µs | 8.5 µs | 41 µs |
+| UPDATE with NOT EXISTS | 3.8 µs | 8.4 µs | 30 µs |
+| INSERT of 1,000 rows | 0.87 ms | 2.1 ms | 4.5 ms |
+
+A plan cache hit through normalization costs about a tenth of parsing and planning. I had expected to need a second,
+hand-written scanner for it; at under 4 µs the generated lexer is enough.
