@@ -16,12 +16,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BackPressureTest extends GatewayFixture {
-    private static final int MEMORY_BLOCK_COUNT = 64;
+    private static final long POOL_BYTES = 4 << 20;
 
     private Gateway startSmallGateway(long maxWaitMillis) {
         return startGateway(
                 GatewayOptions.createLoopback(2, 0),
-                Admission.create(1, MEMORY_BLOCK_COUNT, maxWaitMillis, new SimpleMeterRegistry()));
+                Admission.create(1, POOL_BYTES, maxWaitMillis, new SimpleMeterRegistry()));
     }
 
     private WireClient connectTo(Gateway target) {
@@ -113,9 +113,12 @@ class BackPressureTest extends GatewayFixture {
                 connectTo(small).addMessage('Q', formatSelect(1_000_000_000)).send();
         assertThat(waitUntilStalled(coordinator.producedRowCount::get)).isLessThan(5_000_000);
         assertThat(connectTo(small).runQuery(formatUpdate(1))).isEqualTo("C(UPDATE 1) Z(I)");
+        assertThat(connectTo(small).runQuery(formatSelect(1))).isEqualTo("T D(1) C(SELECT 1) Z(I)");
+        assertThat(connectTo(small).runQuery(formatSelect(10_000))).isEqualTo("E(53000) Z(I)");
         slow.sendCancelRequest(small.getPort(), 0);
         waitUntil(() -> coordinator.openCount.get() == 0);
         assertThat(slow.readUntilReady()).endsWith("E(57014) Z(I)");
+        assertThat(slow.runQuery(formatSelect(10_000))).endsWith("C(SELECT 10000) Z(I)");
     }
 
     @Test

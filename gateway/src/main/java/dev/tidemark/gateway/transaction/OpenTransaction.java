@@ -1,10 +1,11 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.admission.CapacityPool;
@@ -18,6 +19,9 @@ import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionActivity.Phase;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -49,25 +53,31 @@ final class OpenTransaction {
         return bufferedCount;
     }
 
-    /** Starts a query and reads its first batch, which is where nearly all the work of most queries is. */
+    /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */
     StatementResult runQuery(Statement statement) {
-        boolean readsTables =
-                statement.planner().apply(resources.coordinator().getCatalog()).readsTables();
-        Admission admission = resources.admission();
-        return runAdmitted(Phase.READING, readsTables ? admission.statements() : admission.tableFreeQueries(), () -> {
-            RetainingCursor cursor = new RetainingCursor(transaction.query(statement, getCancellation()));
+        return runAdmitted(Phase.READING, selectQueryPool(statement), () -> {
             try {
-                cursor.readAhead();
-            } catch (RuntimeException e) {
-                cursor.close();
-                throw e;
+                UpdateCursor rows = transaction.query(statement, getCancellation());
+                return retainResult(new StatementResult(
+                        0, ReadAheadCursor.open(rows, resources.admission().largeResults(), getCancellation())));
             } finally {
                 if (transaction.getReadTimestamp() != 0) {
                     resources.settings().setReadTimestamp(transaction.getReadTimestamp());
                 }
             }
-            return new StatementResult(0, cursor);
         });
+    }
+
+    private CapacityPool selectQueryPool(Statement query) {
+        ExecutablePlan plan = query.planner().apply(resources.coordinator().getCatalog());
+        Admission admission = resources.admission();
+        if (!plan.readsTables()) {
+            return admission.tableFreeQueries();
+        }
+        boolean scans = Plans.containsNode(
+                plan.getPlan().source(),
+                node -> node instanceof Plan.Scan scan && !(scan.access() instanceof AccessPath.Equal));
+        return scans ? admission.scans() : admission.statements();
     }
 
     /** Probes the keys of several blind writes in one round, before each is buffered. */
@@ -81,7 +91,7 @@ final class OpenTransaction {
     /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
     StatementResult buffer(Statement statement, long statementBytes) {
         StatementResult result = runAdmitted(
-                Phase.BUFFERING, selectPool(statement), () -> transaction.buffer(statement, getCancellation()));
+                Phase.BUFFERING, selectWritePool(statement), () -> transaction.buffer(statement, getCancellation()));
         bufferedCount++;
         bufferedBytes += statementBytes;
         resources.memory().restore(statementBytes);
@@ -98,7 +108,8 @@ final class OpenTransaction {
     }
 
     CommitReport commit(List<Step> steps, TransactionId lastId) {
-        CapacityPool pool = selectPool(steps.isEmpty() ? null : steps.getLast().statement());
+        CapacityPool pool =
+                selectWritePool(steps.isEmpty() ? null : steps.getLast().statement());
         long startNanos = System.nanoTime();
         CommitReport report = runAdmitted(Phase.COMMITTING, pool, () -> {
             try {
@@ -132,14 +143,16 @@ final class OpenTransaction {
         }
     }
 
-    private CapacityPool selectPool(@Nullable Statement write) {
+    private CapacityPool selectWritePool(@Nullable Statement write) {
         return write != null && write.input() instanceof ClientInput input && !input.isComplete()
                 ? resources.admission().streams()
                 : resources.admission().statements();
     }
 
+    /** Keeps the transaction open until the rows of {@code result} are closed. */
     private StatementResult retainResult(StatementResult result) {
-        return new StatementResult(result.rowCount(), new RetainingCursor(result.rows()));
+        referenceCount++;
+        return new StatementResult(result.rowCount(), Cursors.withCloseAction(result.rows(), this::release));
     }
 
     private Cancellation getCancellation() {
@@ -158,44 +171,6 @@ final class OpenTransaction {
         } finally {
             pool.release(1);
             activity.setPhase(Phase.PROCESSING, null);
-        }
-    }
-
-    /** Keeps the transaction open until it is closed. */
-    private final class RetainingCursor implements UpdateCursor {
-        private final UpdateCursor delegate;
-        private @Nullable List<Update> firstBatch;
-        private boolean hasFirstBatch;
-        private boolean closed;
-
-        RetainingCursor(UpdateCursor delegate) {
-            this.delegate = delegate;
-            referenceCount++;
-        }
-
-        void readAhead() {
-            firstBatch = delegate.next();
-            hasFirstBatch = true;
-        }
-
-        @Override
-        public @Nullable List<Update> next() {
-            if (!hasFirstBatch) {
-                return delegate.next();
-            }
-            List<Update> batch = firstBatch;
-            hasFirstBatch = false;
-            firstBatch = null;
-            return batch;
-        }
-
-        @Override
-        public void close() {
-            if (!closed) {
-                closed = true;
-                delegate.close();
-                release();
-            }
         }
     }
 }

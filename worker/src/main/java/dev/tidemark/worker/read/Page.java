@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** Selects, reduces and collects the rows of one response, and bounds its size and work. Not thread-safe. */
 final class Page {
     private static final int MAX_BYTES = 256 << 10;
+    /** A row takes about 100 bytes of objects on the gateway, so a page of tiny rows must not hold tens of thousands. */
+    private static final int MIN_ROW_BYTES = 64;
+
     private static final int MAX_GROUP_COUNT = 8192;
     private static final int VISITS_PER_CLOCK_READ = 32;
     /** Top rows are pruned whenever this many more than twice the limit have been collected. */
@@ -139,7 +142,7 @@ final class Page {
                     RowOrder.appendColumns(top.order(), table.getDefinition().primaryKey()));
             updates.sort(Comparator.comparing(Update::row, order));
             List<Update> discarded = updates.subList((int) top.limit(), updates.size());
-            discarded.forEach(update -> byteCount -= update.row().getEncoded().length);
+            discarded.forEach(update -> byteCount -= measureRow(update.row()));
             discarded.clear();
             Row lastRow = updates.getLast().row();
             isTopCandidate = candidate -> order.compare(candidate, lastRow) < 0;
@@ -151,6 +154,10 @@ final class Page {
         if (request.withTimestamps()) {
             timestamps.add(timestamp);
         }
-        byteCount += row.getEncoded().length;
+        byteCount += measureRow(row);
+    }
+
+    private static int measureRow(Row row) {
+        return Math.max(MIN_ROW_BYTES, row.getEncoded().length);
     }
 }
