@@ -13,8 +13,8 @@ import java.util.function.UnaryOperator;
 
 /** Arithmetic and mathematical functions on {@code numeric}, with PostgreSQL's result scales. */
 final class NumericFunctions {
-    private static final int GUARD_DIGITS = 10;
-    /** The largest decimal exponent of a result of {@code exp} or an inexact {@code power}, which bounds their running time. */
+    private static final int GUARD_DIGITS = 50;
+    /** The largest decimal exponent of a result of {@code exp}, {@code log} or an inexact {@code power}, which bounds their running time. */
     private static final int MAX_INEXACT_EXPONENT = 2606;
 
     private static final int MIN_INEXACT_EXPONENT = -1002;
@@ -81,26 +81,38 @@ final class NumericFunctions {
     private static BigDecimal computeSquareRoot(BigDecimal value) {
         MathDomains.checkSquareRoot(value.signum() < 0);
         int exponent = 2 * Numerics.getWeight(value) + 1;
-        return computeRounded(exponent, Numerics.selectScale(exponent, value, value), value::sqrt);
+        return computeRounded(
+                exponent,
+                Numerics.selectScale(exponent, value, value),
+                context -> value.sqrt(new MathContext(context.getPrecision(), RoundingMode.DOWN)));
     }
 
     private static BigDecimal computeExponential(BigDecimal value) {
-        return computePower(value.doubleValue() / LN_10, value, value, context -> BigDecimalMath.exp(value, context));
+        return computePower(
+                value.doubleValue() / LN_10,
+                value,
+                value,
+                context -> BigDecimalMath.exp(value.round(context), context));
     }
 
     private static BigDecimal computeNaturalLogarithm(BigDecimal value) {
         int exponent = estimateLogarithmExponent(value);
         return computeRounded(
-                exponent, Numerics.selectScale(exponent, value, value), context -> BigDecimalMath.log(value, context));
+                exponent,
+                Numerics.selectScale(exponent, value, value),
+                context -> approximateLogarithm(value, context));
     }
 
     private static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
         int exponent = -estimateLogarithmExponent(base) + estimateLogarithmExponent(value);
+        if (exponent > MAX_INEXACT_EXPONENT) {
+            throw Numerics.createOverflow();
+        }
         return computeRounded(
                 exponent,
                 Numerics.selectScale(exponent, base, value),
-                context -> BigDecimalMath.log(value, context)
-                        .divide(Numerics.checkDivisor(BigDecimalMath.log(base, context)), context));
+                context -> approximateLogarithm(value, context)
+                        .divide(Numerics.checkDivisor(approximateLogarithm(base, context)), context));
     }
 
     private static BigDecimal raiseToPower(BigDecimal base, BigDecimal exponent) {
@@ -110,7 +122,11 @@ final class NumericFunctions {
             return (exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO)
                     .setScale(isInteger ? Numerics.selectScale(0, base, exponent) : Numerics.MIN_SIGNIFICANT_DIGITS);
         }
-        double resultExponent = estimateLog10(base.abs()) * exponent.doubleValue();
+        double baseExponent = estimateLog10(base.abs());
+        // The estimate underflows for a base very close to 1.
+        double resultExponent = baseExponent == 0
+                ? base.abs().subtract(BigDecimal.ONE).multiply(exponent).doubleValue() / LN_10
+                : baseExponent * exponent.doubleValue();
         if (isInteger
                 && Math.abs(exponent.doubleValue()) <= MAX_INTEGER_POWER
                 && resultExponent > MIN_INEXACT_EXPONENT
@@ -118,14 +134,15 @@ final class NumericFunctions {
             return computeRounded(
                     (int) resultExponent,
                     Numerics.selectScale((int) resultExponent, base, exponent),
-                    context -> base.pow(exponent.intValue(), context));
+                    context -> base.round(new MathContext(context.getPrecision() + GUARD_DIGITS))
+                            .pow(exponent.intValue(), context));
         }
         BigDecimal magnitude = computePower(
                 resultExponent,
                 base,
                 exponent,
                 context -> BigDecimalMath.exp(
-                        BigDecimalMath.log(base.abs(), context).multiply(exponent, context), context));
+                        approximateLogarithm(base.abs(), context).multiply(exponent, context), context));
         return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? magnitude.negate() : magnitude;
     }
 
@@ -147,6 +164,20 @@ final class NumericFunctions {
                 computation.apply(new MathContext(Math.max(0, exponent + scale) + GUARD_DIGITS)),
                 scale,
                 RoundingMode.HALF_UP);
+    }
+
+    /** The library takes minutes for a large exponent or a long mantissa, so it gets a short value near 1. */
+    private static BigDecimal approximateLogarithm(BigDecimal value, MathContext context) {
+        int exponent = Numerics.getExponent(value.multiply(BigDecimal.TWO));
+        BigDecimal distance =
+                value.scaleByPowerOfTen(-exponent).subtract(BigDecimal.ONE).round(context);
+        // ln(1 + x) differs from x by less than x squared.
+        boolean isLinear = distance.signum() == 0 || Numerics.getExponent(distance) < -context.getPrecision();
+        BigDecimal logarithm = isLinear ? distance : BigDecimalMath.log(BigDecimal.ONE.add(distance), context);
+        return exponent == 0
+                ? logarithm
+                : logarithm.add(
+                        BigDecimalMath.log(BigDecimal.TEN, context).multiply(BigDecimal.valueOf(exponent)), context);
     }
 
     /** Returns the decimal exponent of the natural logarithm of {@code value}, as PostgreSQL estimates it. */

@@ -25,6 +25,7 @@ public final class JsonText {
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(Limits.MAX_NESTING_DEPTH)
+                    .maxNumberLength(Numerics.MAX_TEXT_LENGTH)
                     .maxStringLength(Limits.MAX_MESSAGE_BYTES)
                     .build())
             .build();

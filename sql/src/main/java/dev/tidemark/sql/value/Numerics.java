@@ -22,6 +22,9 @@ public final class Numerics {
     static final int GROUP_DIGITS = 4;
 
     private static final int MAX_SCALE = 16_383;
+    /** All digits, a sign and a decimal point. */
+    static final int MAX_TEXT_LENGTH = MAX_INTEGER_DIGITS + MAX_SCALE + 2;
+
     private static final int MAX_INEXACT_SCALE = 1000;
     private static final CharMatcher PLAIN_CHARACTERS =
             CharMatcher.anyOf("0123456789+-.eE").precomputed();
@@ -31,7 +34,7 @@ public final class Numerics {
 
     public static BigDecimal parseText(String text) {
         String stripped = text.strip();
-        if (stripped.length() > MAX_INTEGER_DIGITS + MAX_SCALE + 2) {
+        if (stripped.length() > MAX_TEXT_LENGTH) {
             throw createOverflow();
         }
         if (!PLAIN_CHARACTERS.matchesAllOf(stripped)) {
