@@ -9,13 +9,18 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's locked data directory. An identity file ties it to one node of one cluster. */
 final class DataDirectory implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 1;
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
     private static final String CHECKSUM_PREFIX = "crc32c=";
@@ -59,7 +64,7 @@ final class DataDirectory implements AutoCloseable {
             return;
         }
         try {
-            Path file = path.resolve("log-id");
+            Path file = getLogIdFile();
             String stored = readVerified(file);
             if (stored == null) {
                 AtomicFiles.write(file, appendChecksum(logId + "\n"));
@@ -80,10 +85,7 @@ final class DataDirectory implements AutoCloseable {
         lock.close();
     }
 
-    /**
-     * The identity is stored twice. Damage to one copy is then repaired, like damage to the rest of the directory, while
-     * data whose owner cannot be established is never used.
-     */
+    /** The identity is stored twice, so that damage to one copy loses nothing. */
     private void checkIdentity(NodeConfig config) throws IOException {
         String expected = "format=%d\ncluster-name=%s\nid=%d\naddress=%s\n"
                 .formatted(FORMAT_VERSION, config.clusterName(), config.id(), config.address());
@@ -102,15 +104,38 @@ final class DataDirectory implements AutoCloseable {
                         expected.strip().replace("\n", ", "));
             }
         }
-        if (invalidCopies.equals(copies) && (Files.exists(getLogDirectory()) || Files.exists(getWorkerDirectory()))) {
-            throw new OperatorException(
-                    "setting 'data-dir' = '%s' holds data without an intact identity file; empty the directory, and the"
-                            + " node will copy its data from the cluster",
-                    path);
+        if (invalidCopies.equals(copies)) {
+            adoptUnidentifiedData(
+                    Stream.concat(copies.stream(), Stream.of(getLogIdFile())).anyMatch(Files::exists));
         }
         for (Path copy : invalidCopies) {
             AtomicFiles.write(copy, appendChecksum(expected));
         }
+    }
+
+    /**
+     * The log checks its own files against its peers, and the log id does so for the worker's files. Without that id the
+     * worker's files could be another cluster's, so they are set aside and the worker copies its partitions again.
+     */
+    private void adoptUnidentifiedData(boolean wasInitialized) throws IOException {
+        boolean hasWorkerData = Files.exists(getWorkerDirectory());
+        if (!wasInitialized && (hasWorkerData || Files.exists(getLogDirectory()))) {
+            throw new OperatorException(
+                    "setting 'data-dir' = '%s' holds data but no identity file; use an empty directory, and the node will"
+                            + " copy its data from the cluster",
+                    path);
+        }
+        if (hasWorkerData && readVerified(getLogIdFile()) == null) {
+            Path target = Files.createTempDirectory(path, "worker-unidentified-");
+            Files.move(getWorkerDirectory(), target, StandardCopyOption.ATOMIC_MOVE);
+            LOGGER.warn(
+                    "the identity files are damaged, so the worker's files were moved to {}; delete them once the node serves",
+                    target);
+        }
+    }
+
+    private Path getLogIdFile() {
+        return path.resolve("log-id");
     }
 
     private static @Nullable String readVerified(Path file) throws IOException {

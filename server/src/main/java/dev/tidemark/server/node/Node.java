@@ -37,7 +37,6 @@ import org.slf4j.LoggerFactory;
 /** One running node: the components of its roles, connected by one transport. */
 final class Node implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
-    private static final String FIRST_USER_NAME = "tidemark";
     private static final Duration PID_FILE_TIMEOUT = Duration.ofSeconds(2);
 
     private final NodeConfig config;
@@ -118,7 +117,7 @@ final class Node implements AutoCloseable {
                 security == null ? null : security.loadSqlContext(),
                 security != null,
                 new UserDefinition(
-                        FIRST_USER_NAME,
+                        GatewayOptions.DEFAULT_USER.name(),
                         UserDefinition.Role.ADMINISTRATOR,
                         security == null ? null : security.loadAdminVerifier(),
                         Map.of()),

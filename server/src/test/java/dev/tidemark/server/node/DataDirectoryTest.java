@@ -42,10 +42,32 @@ class DataDirectoryTest {
     }
 
     @Test
-    void refusesDataWithoutAnIdentity() throws IOException {
+    void refusesDataThatNeverHadAnIdentity() throws IOException {
         Files.delete(path.resolve("identity"));
-        Files.writeString(path.resolve("identity.copy"), "format=");
-        assertThatThrownBy(() -> open(TestSettings.create(path))).hasMessageContaining("without an intact identity");
+        Files.delete(path.resolve("identity.copy"));
+        assertThatThrownBy(() -> open(TestSettings.create(path))).hasMessageContaining("no identity file");
+    }
+
+    @Test
+    void keepsTheWorkerDataOnlyWhileItsOriginCanBeChecked() throws IOException {
+        try (DataDirectory directory = open(TestSettings.create(path))) {
+            directory.checkLogId("first");
+            Files.writeString(
+                    Files.createDirectory(directory.getWorkerDirectory()).resolve("rows"), "rows");
+        }
+        openAfterDamage("identity", "identity.copy");
+        assertThat(path.resolve("worker/rows")).exists();
+        openAfterDamage("identity", "identity.copy", "log-id");
+        assertThat(path.resolve("worker")).doesNotExist();
+        assertThat(path).isDirectoryRecursivelyContaining("glob:**/worker-unidentified-*/rows");
+        assertThat(path.resolve("log")).exists();
+    }
+
+    private void openAfterDamage(String... fileNames) throws IOException {
+        for (String fileName : fileNames) {
+            Files.writeString(path.resolve(fileName), "damaged");
+        }
+        open(TestSettings.create(path)).close();
     }
 
     @Test

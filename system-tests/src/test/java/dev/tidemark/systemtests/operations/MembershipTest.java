@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.server.local.Layout;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -41,6 +46,26 @@ class MembershipTest {
                     () -> cluster.getReport().topology().listPartitions(2).isEmpty());
             assertThat(cluster.getReport().topology().replicas())
                     .allSatisfy(hosts -> assertThat(hosts).containsExactlyInAnyOrder(1, 3, 4));
+            load.stopAndVerify();
+        }
+    }
+
+    @Test
+    void recoversANodeWhoseFilesAreAllTruncated() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3)) {
+            CounterLoad load = new CounterLoad(cluster, 1);
+            cluster.killNodes(2);
+            try (Stream<Path> paths =
+                    Files.walk(cluster.getLocalCluster().getNode(2).getDataDirectory())) {
+                for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                        channel.truncate(channel.size() / 2);
+                    }
+                }
+            }
+            cluster.startStoppedNodes();
+            load.stopAndVerify();
+            cluster.killNodes(1);
             load.stopAndVerify();
         }
     }
