@@ -36,9 +36,11 @@ Other jobs shared the 32 cores.
 |---|---|---|---|---|
 | Candidacy of 500 to 700 ms | 60 to 100 | median 401, worst 974 | 564, 719 | 100, 381 |
 | Candidacy of 200 to 280 ms, beside twelve starting JVMs | 90 to 180 | 623, 1,948 | 602, 692 | |
+| The same with the pause detector, alone | 70 to 190 | 346, 740 | 555, 897 | 148, 259 |
 
 The first row's three slow kills (729, 916 and 974 ms) look like split votes, which is why the candidacy was shortened.
-The second row does not test that change: the machine was so busy that an ordinary commit took 140 ms.
+The second row does not test that change: the machine was so busy that an ordinary commit took 140 ms. In the third,
+33 faults caused exactly 33 changes of leader.
 
 ## Pauses of the local process
 

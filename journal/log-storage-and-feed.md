@@ -72,6 +72,15 @@ ms at p50 and 0.83 ms at p99, two round trips in all.
 Long polls were chosen over push: the request is the flow control, the replica keeps no state per cursor, and entries
 that commit between two polls form a batch. Delivery adds 0.2 to 0.3 ms to a commit.
 
+The price of polling is one response per round trip. The first version ended a response after 2 MB of *unfiltered*
+entries, and on a busy machine the cursors fell a second behind a sweep. A response now ends at 4 MB of requested bytes or
+16 MB of scanned ones. Proposal to cursor in one simultaneous run at a load average of 80, p50 / p99 in ms:
+
+| Chunk entries | Before | After |
+|---|---|---|
+| 1 MB | 765 / 1,161 | 248 / 740 |
+| 128 KB | 56 / 714 | 46 / 144 |
+
 A short request timeout would detect a paused replica, but would also abandon a 64 MB response again and again. So a
 cursor hedges after 100 ms and abandons nothing. During an election it is then already polling the next leader.
 

@@ -20,6 +20,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class AcceptedEntries {
     private static final long NOT_ACCEPTED = 0;
     private static final int SAMPLE_INTERVAL_BYTES = 512 << 10;
+    private static final int MAX_NON_BLOCKING_BYTES = 128 << 10;
+    private static final int MAX_RESPONSE_BYTES = 4 << 20;
+    /** A cursor advances at most this far per round trip, however few partitions it follows. */
+    private static final int MAX_SCANNED_BYTES = 16 << 20;
+
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     private final SegmentLog log;
@@ -75,13 +80,19 @@ final class AcceptedEntries {
         }
     }
 
-    /** Reads entries until their unfiltered size reaches {@code maxBytes}. */
-    Read readEntries(FeedRequest request, int maxBytes, boolean mayBlock) {
+    /** Reads the entries of one response. Unless {@code mayBlock}, they must be few and cached. */
+    Read readEntries(FeedRequest request, boolean mayBlock) {
         long endIndex = nextIndex;
         long index = findStartIndex(request);
         BitSet partitions = BitSet.valueOf(request.partitions().getArray());
         List<LogEntry> entries = new ArrayList<>();
-        for (long sizeBytes = 0; index < endIndex && (entries.isEmpty() || sizeBytes < maxBytes); index++) {
+        long scannedBytes = 0;
+        long responseBytes = 0;
+        for (;
+                index < endIndex
+                        && (entries.isEmpty()
+                                || (scannedBytes < MAX_SCANNED_BYTES && responseBytes < MAX_RESPONSE_BYTES));
+                index++) {
             Map.Entry<Long, Long> run = termsByFirstIndex.floorEntry(index);
             if (run == null) {
                 return new Read.Truncated();
@@ -90,14 +101,14 @@ final class AcceptedEntries {
                 continue;
             }
             StoredEntry stored = cache.findEntry(index);
-            if (!mayBlock && (stored == null || sizeBytes + getWeight(stored) >= maxBytes)) {
+            if (!mayBlock && (stored == null || scannedBytes + getWeight(stored) >= MAX_NON_BLOCKING_BYTES)) {
                 return new Read.WouldBlock();
             }
             stored = stored != null ? stored : log.findEntry(index);
             if (stored == null || stored.term() != run.getValue()) {
                 return index < log.getFirstIndex() ? new Read.Truncated() : new Read.Found(entries, index);
             }
-            sizeBytes += getWeight(stored);
+            scannedBytes += getWeight(stored);
             LogEntry entry = EntryFormat.decodeEntry(stored.payload(), partitions);
             if (entry.lastTimestamp() <= request.afterTimestamp()) {
                 continue;
@@ -106,6 +117,7 @@ final class AcceptedEntries {
                 return new Read.Truncated();
             }
             entries.add(entry);
+            responseBytes += EntryFormat.getEncodedBytes(entry) + ENTRY_OVERHEAD_BYTES;
         }
         return new Read.Found(entries, index);
     }

@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedServer implements AutoCloseable {
     private static final long POLL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long RECENT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
-    private static final int MAX_INLINE_BYTES = 128 << 10;
-    private static final int MAX_RESPONSE_BYTES = 2 << 20;
+
     private static final int MAX_POLL_COUNT = 4096;
     /** The leader sends further cursors to the followers, which deliver one network hop later. */
     private static final int MAX_LEADER_CURSOR_COUNT = 12;
@@ -118,8 +117,7 @@ public final class FeedServer implements AutoCloseable {
 
     private void servePoll(Poll poll, boolean mayBlock, boolean isOverloaded) {
         try {
-            switch (acceptedEntries.readEntries(
-                    poll.request(), mayBlock ? MAX_RESPONSE_BYTES : MAX_INLINE_BYTES, mayBlock)) {
+            switch (acceptedEntries.readEntries(poll.request(), mayBlock)) {
                 case AcceptedEntries.Read.Found(List<LogEntry> entries, long nextIndex) ->
                     poll.response().complete(new FeedResponse(entries, nextIndex, false, leader.get(), isOverloaded));
                 case AcceptedEntries.Read.Truncated() ->
