@@ -75,7 +75,7 @@ looking ahead to the matching one, caching a state for each shape that it meets.
 parentheses that open a query, after which the fast SLL mode is enough. Unsupported syntax is not in the grammar: a table of
 word patterns around the failing token tells it from a mistake, which keeps the grammar near 250 lines.
 
-CPU time per statement, from `PlanningBenchmark`, one run on a busy machine:
+CPU time per statement, from `PlanningBenchmark`, one run on an overloaded machine, so only the ratios mean much:
 
 | Statement | Normalize literals | Parse | Plan |
 |---|---|---|---|
@@ -85,3 +85,9 @@ CPU time per statement, from `PlanningBenchmark`, one run on a busy machine:
 
 A plan cache hit through normalization costs about a tenth of parsing and planning. I had expected to need a second,
 hand-written scanner for it; at under 4 µs the generated lexer is enough.
+
+## DDL under writes
+
+A test that drops a unique index while sessions insert found that a write could fail with 42P01: a worker had already dropped
+the constraint's hidden key table when the write, planned for the older catalog, probed it. The catalog check at the sequencer
+never came into play, because the write failed before it got there. The coordinator now plans such a write again.

@@ -95,8 +95,10 @@ final class ClusterTransaction implements Transaction {
                 throw error.toException();
             }
         } catch (SqlException e) {
+            // Unless planning failed, an undefined table is one that a worker has already dropped.
+            boolean isPlanStale = e.getState() == SqlState.UNDEFINED_TABLE && live.getStatements().size() > index && live.getStatements().get(index).getPlan() != null;
             discardAfter(current, index);
-            throw e;
+            throw isPlanStale ? new Workspace.PlanChangedException().toError().toException() : e;
         }
         bufferedSteps.add(new Step(statement, null, false));
         return Results.copy(live.getStatements().get(index), live.isStaged());

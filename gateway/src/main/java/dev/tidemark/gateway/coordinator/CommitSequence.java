@@ -77,7 +77,13 @@ final class CommitSequence {
                 if (e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN && committedCount == 0) {
                     throw e;
                 }
-                if (e.getState() == SqlState.SNAPSHOT_TOO_OLD && mayRestart(started, endIndex)) {
+                if (e.getState() == SqlState.UNDEFINED_TABLE) {
+                    // Planning errors are results, so this is a worker that has already dropped a table of the plan.
+                    if (!mayRestart(started, endIndex)) {
+                        return fail(new Workspace.PlanChangedException().toError(), List.of());
+                    }
+                    view = services.views().refresh(state.getCancellation());
+                } else if (e.getState() == SqlState.SNAPSHOT_TOO_OLD && mayRestart(started, endIndex)) {
                     view = services.views().getView();
                 } else if (isSingleUnit || !isSpecificToStatement(e)) {
                     return fail(
