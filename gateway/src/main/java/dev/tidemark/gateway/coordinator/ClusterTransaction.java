@@ -96,7 +96,9 @@ final class ClusterTransaction implements Transaction {
             }
         } catch (SqlException e) {
             // Unless planning failed, an undefined table is one that a worker has already dropped.
-            boolean isPlanStale = e.getState() == SqlState.UNDEFINED_TABLE && live.getStatements().size() > index && live.getStatements().get(index).getPlan() != null;
+            boolean isPlanStale = e.getState() == SqlState.UNDEFINED_TABLE
+                    && live.getStatements().size() > index
+                    && live.getStatements().get(index).getPlan() != null;
             discardAfter(current, index);
             throw isPlanStale ? new Workspace.PlanChangedException().toError().toException() : e;
         }

@@ -1,7 +1,12 @@
 package dev.tidemark.systemtests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -15,10 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import dev.tidemark.systemtests.fixture.TestCluster;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 
 /** Statements whose meaning depends on what other sessions do at the same time: DDL under writes, upserts, and claiming jobs. */
 class ConcurrentStatementTest {
@@ -59,19 +60,35 @@ class ConcurrentStatementTest {
             }
             while (!isDone.get()) {
                 long id = nextId.getAndAdd(2);
-                insertCount.add(executeWithRetry(connection, "INSERT INTO pairs (id, code, hits) VALUES (%d, %1$d, 0), (%d, %2$d, 0)".formatted(id, id + 1)));
-                int rowCount = executeWithRetry(connection, "UPDATE pairs SET hits = hits + 1, code = -code - 1 WHERE code IN (%d, %d)".formatted(id, id + 1));
+                insertCount.add(executeWithRetry(
+                        connection,
+                        "INSERT INTO pairs (id, code, hits) VALUES (%d, %1$d, 0), (%d, %2$d, 0)"
+                                .formatted(id, id + 1)));
+                int rowCount = executeWithRetry(
+                        connection,
+                        "UPDATE pairs SET hits = hits + 1, code = -code - 1 WHERE code IN (%d, %d)"
+                                .formatted(id, id + 1));
                 assertThat(rowCount).isEqualTo(2);
                 updateCount.add(rowCount);
             }
         });
         assertThat(insertCount.sum()).isPositive();
-        assertThat(queryRow("SELECT count(*), sum(hits), sum(extra_2) / 2 FROM pairs")).isEqualTo(List.of(insertCount.sum(), updateCount.sum(), insertCount.sum()).toString());
-        // The last unique index was built under load. It must have every current key, and none that an update has replaced.
-        assertThat(execute("INSERT INTO pairs (id, code, hits) SELECT -id - 1, id, 0 FROM pairs")).isEqualTo(insertCount.sum());
+        assertThat(queryRow("SELECT count(*), sum(hits), sum(extra_2) / 2 FROM pairs"))
+                .isEqualTo(List.of(insertCount.sum(), updateCount.sum(), insertCount.sum())
+                        .toString());
+        // The last unique index was built under load. It must have every current key, and none that an update has
+        // replaced.
+        assertThat(execute("INSERT INTO pairs (id, code, hits) SELECT -id - 1, id, 0 FROM pairs"))
+                .isEqualTo(insertCount.sum());
         try (Connection connection = cluster.connect()) {
             for (long id = 0; id < nextId.get(); id += 1 + nextId.get() / 200) {
-                assertThat(StatementOutcome.execute(connection, "INSERT INTO pairs (id, code, hits) VALUES (1000000000, %d, 0)".formatted(-id - 1), false).sqlState()).isEqualTo("23505");
+                assertThat(StatementOutcome.execute(
+                                        connection,
+                                        "INSERT INTO pairs (id, code, hits) VALUES (1000000000, %d, 0)"
+                                                .formatted(-id - 1),
+                                        false)
+                                .sqlState())
+                        .isEqualTo("23505");
             }
         }
     }
@@ -97,22 +114,29 @@ class ConcurrentStatementTest {
         execute("CREATE TABLE tallies (name text UNIQUE, total int)");
         execute("INSERT INTO jobs SELECT generate_series(1, 200)");
         runSessions((connection, sessionIndex) -> {
-            String claim = "UPDATE jobs SET owner = %d WHERE id = (SELECT id FROM jobs WHERE owner IS NULL ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)".formatted(sessionIndex);
+            String claim =
+                    "UPDATE jobs SET owner = %d WHERE id = (SELECT id FROM jobs WHERE owner IS NULL ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)"
+                            .formatted(sessionIndex);
             while (executeWithRetry(connection, claim) == 1) {
-                executeWithRetry(connection, "INSERT INTO tallies VALUES ('claims', 1) ON CONFLICT (name) DO UPDATE SET total = tallies.total + 1");
+                executeWithRetry(
+                        connection,
+                        "INSERT INTO tallies VALUES ('claims', 1) ON CONFLICT (name) DO UPDATE SET total = tallies.total + 1");
             }
         });
-        assertThat(queryRow("SELECT (SELECT count(owner) FROM jobs), (SELECT total FROM tallies)")).isEqualTo("[200, 200]");
+        assertThat(queryRow("SELECT (SELECT count(owner) FROM jobs), (SELECT total FROM tallies)"))
+                .isEqualTo("[200, 200]");
     }
 
     private static void runSessions(SessionTask task) throws InterruptedException, ExecutionException {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Callable<Void>> sessions = IntStream.range(0, SESSION_COUNT).<Callable<Void>>mapToObj(sessionIndex -> () -> {
-                try (Connection connection = cluster.connect(1 + sessionIndex % NODE_COUNT)) {
-                    task.run(connection, sessionIndex);
-                }
-                return null;
-            }).toList();
+            List<Callable<Void>> sessions = IntStream.range(0, SESSION_COUNT)
+                    .<Callable<Void>>mapToObj(sessionIndex -> () -> {
+                        try (Connection connection = cluster.connect(1 + sessionIndex % NODE_COUNT)) {
+                            task.run(connection, sessionIndex);
+                        }
+                        return null;
+                    })
+                    .toList();
             for (Future<Void> session : executor.invokeAll(sessions)) {
                 session.get();
             }
