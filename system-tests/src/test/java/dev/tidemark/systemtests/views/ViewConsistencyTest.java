@@ -7,10 +7,6 @@ import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -176,23 +172,8 @@ class ViewConsistencyTest {
     }
 
     private static double sumMaintainedRows(TestCluster cluster) {
-        return cluster.describeNodes().stream()
-                .filter(node -> node.pid() != null)
-                .flatMap(node -> readMetrics(node.httpPort()).lines())
-                .filter(line -> line.startsWith("tidemark_view_rows_written_total"))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-                .sum();
+        return ViewMetrics.sumCounter(cluster, "tidemark_view_rows_written_total");
     }
-
-    private static String readMetrics(int port) {
-        try (var body =
-                URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
-            return new String(body.readAllBytes(), StandardCharsets.UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     /** Writes through the gateway of {@code nodeId} whenever it is up. Which writes commit does not matter to the checks. */
     private Void writeRows(TestCluster cluster, int nodeId) throws InterruptedException, SQLException {
         Random random = new Random(nodeId);
