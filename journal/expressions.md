@@ -47,6 +47,7 @@ The differential test was the cheapest source of truth; most of these were wrong
 | `to_timestamp` rounds from the Unix epoch | It rounds from the year 2000, which moves a microsecond. |
 | Accepting more date spellings is harmless | `2024-03-10- 02:30` was read as a date with a zone offset, where PostgreSQL reads a time. The parser now refuses a damaged separator, and the test demands that damaged input is refused or read alike. |
 | A library logarithm is fast for any `numeric` | A query with `ln(1e131071)` and `log(1e-16000)` ran for five minutes. Arguments are now reduced to a short mantissa near 1. |
+| A difference in the 1,114th digit of a power is PostgreSQL's error | Python's `decimal` agreed with PostgreSQL. The library's stored ln(10) is wrong after 1,072 digits, and is no longer used. |
 | A CSV field `\.` is always quoted | Only in a table of one column. |
 
 ## Known gap: `jsonb` keys

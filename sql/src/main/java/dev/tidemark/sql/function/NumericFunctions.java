@@ -18,6 +18,7 @@ final class NumericFunctions {
     private static final int MAX_INEXACT_EXPONENT = 2606;
 
     private static final int MIN_INEXACT_EXPONENT = -1002;
+    private static final int ESTIMATE_DIGITS = 8;
     private static final int MAX_INTEGER_POWER = 999_999_999;
     private static final double LN_10 = StrictMath.log(10);
 
@@ -122,11 +123,7 @@ final class NumericFunctions {
             return (exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO)
                     .setScale(isInteger ? Numerics.selectScale(0, base, exponent) : Numerics.MIN_SIGNIFICANT_DIGITS);
         }
-        double baseExponent = estimateLog10(base.abs());
-        // The estimate underflows for a base very close to 1.
-        double resultExponent = baseExponent == 0
-                ? base.abs().subtract(BigDecimal.ONE).multiply(exponent).doubleValue() / LN_10
-                : baseExponent * exponent.doubleValue();
+        double resultExponent = estimateLog10(base.abs()) * exponent.doubleValue();
         if (isInteger
                 && Math.abs(exponent.doubleValue()) <= MAX_INTEGER_POWER
                 && resultExponent > MIN_INEXACT_EXPONENT
@@ -137,8 +134,17 @@ final class NumericFunctions {
                     context -> base.round(new MathContext(context.getPrecision() + GUARD_DIGITS))
                             .pow(exponent.intValue(), context));
         }
+        // The scale follows from this coarse estimate in PostgreSQL, which matters when the result is close to a power
+        // of ten.
+        int estimateScale = Math.max(0, ESTIMATE_DIGITS - estimateLogarithmExponent(base.abs()));
+        BigDecimal logarithm =
+                approximateLogarithm(base.abs(), MathContext.DECIMAL64).setScale(estimateScale, RoundingMode.HALF_UP);
         BigDecimal magnitude = computePower(
-                resultExponent,
+                logarithm
+                                .multiply(exponent)
+                                .setScale(estimateScale, RoundingMode.HALF_UP)
+                                .doubleValue()
+                        / LN_10,
                 base,
                 exponent,
                 context -> BigDecimalMath.exp(
@@ -176,8 +182,13 @@ final class NumericFunctions {
         BigDecimal logarithm = isLinear ? distance : BigDecimalMath.log(BigDecimal.ONE.add(distance), context);
         return exponent == 0
                 ? logarithm
-                : logarithm.add(
-                        BigDecimalMath.log(BigDecimal.TEN, context).multiply(BigDecimal.valueOf(exponent)), context);
+                : logarithm.add(computeLogarithmOfTen(context).multiply(BigDecimal.valueOf(exponent)), context);
+    }
+
+    /** The constant that big-math 2.3.2 stores for ln(10) is wrong after 1,072 digits. */
+    private static BigDecimal computeLogarithmOfTen(MathContext context) {
+        return BigDecimalMath.log(new BigDecimal("2.5"), context)
+                .add(BigDecimalMath.log(BigDecimal.valueOf(4), context));
     }
 
     /** Returns the decimal exponent of the natural logarithm of {@code value}, as PostgreSQL estimates it. */

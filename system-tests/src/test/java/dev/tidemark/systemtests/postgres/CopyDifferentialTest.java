@@ -107,9 +107,11 @@ class CopyDifferentialTest {
         Supplier<String> generateField = () -> random.ints(random.nextInt(3), 0, FRAGMENTS.size())
                 .mapToObj(FRAGMENTS::get)
                 .collect(Collectors.joining());
-        return Stream.generate(() -> generateField.get() + delimiter + generateField.get())
+        String lines = Stream.generate(() -> generateField.get() + delimiter + generateField.get())
                 .limit(random.nextInt(1, 4))
-                .collect(Collectors.joining(terminator, "", random.nextBoolean() ? terminator : ""));
+                .collect(Collectors.joining(terminator));
+        // PostgreSQL requires a line terminator after the end-of-data marker; Tidemark does not.
+        return random.nextBoolean() || lines.endsWith("\\.") ? lines + terminator : lines;
     }
 
     private static String copyThroughPostgres(CopyManager copyManager, String clause, String input)

@@ -14,6 +14,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -168,6 +169,16 @@ class ExpressionDifferentialTest {
             oracle.compareTerm(Term.createCall("to_timestamp", arguments));
             oracle.compareTerm(Term.createCall("to_date", arguments));
         }
+        oracle.assertAgreement();
+    }
+
+    @Test
+    void powerWithOverThousandDigitsAgrees() {
+        oracle.compareTerm(Term.createCall(
+                "^",
+                Stream.of("0.000390462", "-327.99734")
+                        .map(text -> Term.createLiteral(text).castTo("numeric"))
+                        .toList()));
         oracle.assertAgreement();
     }
 
