@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -16,21 +15,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class SubscribeTest {
+    @AutoClose
     private static TestCluster cluster;
 
     @BeforeAll
     static void startCluster() throws Exception {
         cluster = TestCluster.start(3);
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
     }
 
     @Test
