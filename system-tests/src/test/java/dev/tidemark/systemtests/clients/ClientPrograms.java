@@ -4,7 +4,6 @@ import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.systemtests.postgres.PostgresServer;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,9 +27,7 @@ final class ClientPrograms {
     /** Runs {@code program}, asserts that it succeeds, and returns its standard output. */
     static String runProgram(String program, Object... arguments) throws IOException, InterruptedException {
         Path prefix = PostgresServer.findProgram("initdb").getParent().getParent();
-        Path python = prefix.resolve("python/bin/python3");
-        Path executable =
-                program.equals("python3") && Files.exists(python) ? python : PostgresServer.findProgram(program);
+        Path executable = PostgresServer.findProgram(program);
         List<String> command = new ArrayList<>(List.of(executable.toString()));
         Stream.of(arguments).map(String::valueOf).forEach(command::add);
         ProcessBuilder builder = new ProcessBuilder(command);
