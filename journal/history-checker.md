@@ -51,6 +51,21 @@ They now return to their initial host.
 ## Which files to corrupt
 
 Three files drawn uniformly were always worker run files, so the log was never hit. Drawing by top-level entry then damaged
-both copies of the identity file, and the node refused to start and asked for an empty directory. That refusal is
-intended, because such a directory cannot be told from another cluster's. The fault now damages one file in every
-directory, which hits the log and every partition each time, but never both identity files.
+both copies of the identity file, and the node refused to start and asked for an empty directory. The server was then changed
+to recover from that by itself. The fault now damages one file in every directory, which hits the log and every partition
+each time, but never both identity files.
+
+## First results
+
+Commit 99ef9af, all 15 kinds of fault, 400 s each, on 32 cores at a load average of 60 to 100:
+
+| Nodes | Seed | Statements | Faults | Violations | Stall when the leader is killed, paused or cut off | Stall after all nodes are killed |
+|---|---|---|---|---|---|---|
+| 5 | 7 | 499,341 | 22 | 0 | 0.4 to 0.8 s | 17 s |
+| 7 | 8 | 527,833 | 24 | 0 | 0.6 to 1.0 s | 18 s |
+
+Replay alone runs at 40,000 to 55,000 statements/s on one core.
+
+A serial replay does not notice a statement that never commits. The first runs verified although a 20,000-row
+`INSERT ... SELECT ... ON CONFLICT DO NOTHING`, 0.5 s alone, often got no answer in 20 s against concurrent small writes.
+The report therefore gives latencies per kind of operation, and slow operations are logged.
