@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A bounded resource of one gateway, granted in arrival order. Any thread may call it. */
 public final class CapacityPool {
@@ -20,6 +21,7 @@ public final class CapacityPool {
     private final long maxWaitMillis;
     private final Semaphore permits;
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger pendingGrantCount = new AtomicInteger();
     private final Counter refusals;
 
     /** {@code granted} completes with true if the units were taken for the waiter, and with false if it gave up. */
@@ -87,7 +89,16 @@ public final class CapacityPool {
         }
     }
 
-    private synchronized void grantUnits() {
+    /** One thread grants on behalf of all callers. With a lock they would form a convoy, each waiting to be rescheduled. */
+    private void grantUnits() {
+        if (pendingGrantCount.getAndIncrement() == 0) {
+            for (int servedCount = 1; servedCount != 0; servedCount = pendingGrantCount.addAndGet(-servedCount)) {
+                grantAvailableUnits();
+            }
+        }
+    }
+
+    private void grantAvailableUnits() {
         for (Waiter first = waiters.peek(); first != null; first = waiters.peek()) {
             if (!first.granted().isDone()) {
                 if (!permits.tryAcquire(first.count())) {
