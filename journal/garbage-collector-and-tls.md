@@ -1,0 +1,20 @@
+# The garbage collector, and the cost of TLS
+
+A correction passes through three or four JVMs and should take under 10 ms at p99, so a pause in any of them counts.
+
+Three nodes with 9,000 MiB in all ran `freight` at 300 corrections/s (`init --scale 0.005`, `run --scale 0.05`) for 15 s
+after 30 s of warm-up, with each variant in turn, three times. Other work kept the 32-core machine at a load average of
+58 to 105. That lengthens every stop-the-world pause, and so is harder on G1 than a quiet machine would be.
+
+| Variant | Median pause, ms | Longest pause, ms | Correction p99, ms | Cores, all nodes |
+|---|---|---|---|---|
+| ZGC | 0.07, 0.09, 0.08 | 2.4, 1.9, 3.1 | 16, 14, 18 | 2.4, 3.0, 2.7 |
+| G1 with `MaxGCPauseMillis=10` | 24, 23, 23 | 74, 105, 82 | 59, 71, 46 | 2.6, 2.5, 2.8 |
+| ZGC with TLS on all ports | 0.08, 0.07, 0.08 | 1.4, 1.2, 1.4 | 13, 20, 23 | 3.6, 2.9, 3.7 |
+
+ZGC is the default. It was expected to cost noticeably more CPU than G1, but at this load the difference is within the
+noise. Peak throughput was not compared, and there ZGC's barriers and uncompressed references may still cost something.
+Generational Shenandoah was not measured.
+
+TLS, with the JDK's provider, took about a quarter more CPU on average, though the ranges overlap. Its effect on p99 is
+within the noise. At this low rate almost every message is its own TLS record; it was not measured at higher rates.
