@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 
 /** Applies log entries to the replicas that lack them, and reports the topologies that they carry. */
 public record EntryApplier(Consumer<Topology> topologyListener) {
-    /** About a millisecond of work. Below it, waking other threads costs more than it saves. */
-    private static final int MIN_PARALLEL_BYTES = 32 << 10;
+    /** A few milliseconds of work. Below it, waiting for other threads on a busy machine costs more than it saves. */
+    private static final int MIN_PARALLEL_BYTES = 128 << 10;
 
     void applyEntry(LogEntry entry, List<PartitionReplica> replicas) {
         List<ControlRecord> controlRecords = LogFormat.decodeControl(entry.control());
