@@ -173,61 +173,71 @@ final class LedgerModel {
                                 .limit(2)
                                 .anyMatch(account::equals),
                         (_, account) -> account.withBalance(account.balance() + 5));
-            case 11 ->
-                new Operation(
-                        "DELETE FROM accounts WHERE balance > $1 RETURNING *", List.of(amount + 5), false, model -> {
-                            List<Account> deleted = model.selectAccounts(account -> account.balance() > amount + 5)
-                                    .toList();
-                            model.replace(deleted, List.of());
-                            return deleted.stream().map(Account::toRow).toList();
-                        });
-            case 12 ->
-                new Operation(
-                        "DELETE FROM holds USING accounts a WHERE a.id = account_id AND a.branch <> $1 RETURNING holds.id",
-                        List.of(branch),
-                        false,
-                        model -> {
-                            List<Long> deleted = model.holds.keySet().stream()
-                                    .filter(holdId -> model.selectAccounts(
-                                                    account -> account.id() == model.holds.get(holdId)
-                                                            && account.branch() != branch)
-                                            .findAny()
-                                            .isPresent())
-                                    .toList();
-                            deleted.forEach(model.holds::remove);
-                            return deleted.stream().map(Row::of).toList();
-                        });
-            case 13 ->
-                new Operation(
-                        "INSERT INTO audit SELECT branch, balance FROM accounts WHERE branch <= $1 RETURNING *",
-                        List.of(branch),
-                        false,
-                        model -> {
-                            List<Row> rows = model.selectAccounts(account -> account.branch() <= branch)
-                                    .map(account -> Row.of(account.branch(), account.balance()))
-                                    .toList();
-                            model.audit.addAll(rows);
-                            return rows;
-                        });
-            default ->
-                new Operation(
-                        "INSERT INTO accounts VALUES ($1, $2, $3) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1 RETURNING *",
-                        List.of(id, branch, amount),
-                        false,
-                        model -> {
-                            List<Account> existing = model.selectAccounts(account -> account.id() == id)
-                                    .toList();
-                            return model.replace(
-                                    existing,
-                                    List.of(
-                                            existing.isEmpty()
-                                                    ? new Account(id, branch, amount, null)
-                                                    : existing.getFirst()
-                                                            .withBalance(existing.getFirst()
-                                                                            .balance()
-                                                                    + 1)));
-                        });
+            case 11 -> createAccountDelete(amount);
+            case 12 -> createHoldDelete(branch);
+            case 13 -> createAuditInsert(branch);
+            default -> createUpsert(id, branch, amount);
         };
+    }
+
+    private static Operation createAccountDelete(long amount) {
+        return new Operation(
+                "DELETE FROM accounts WHERE balance > $1 RETURNING *", List.of(amount + 5), false, model -> {
+                    List<Account> deleted = model.selectAccounts(account -> account.balance() > amount + 5)
+                            .toList();
+                    model.replace(deleted, List.of());
+                    return deleted.stream().map(Account::toRow).toList();
+                });
+    }
+
+    private static Operation createHoldDelete(long branch) {
+        return new Operation(
+                "DELETE FROM holds USING accounts a WHERE a.id = account_id AND a.branch <> $1 RETURNING holds.id",
+                List.of(branch),
+                false,
+                model -> {
+                    List<Long> deleted = model.holds.keySet().stream()
+                            .filter(holdId -> model.selectAccounts(account ->
+                                            account.id() == model.holds.get(holdId) && account.branch() != branch)
+                                    .findAny()
+                                    .isPresent())
+                            .toList();
+                    deleted.forEach(model.holds::remove);
+                    return deleted.stream().map(Row::of).toList();
+                });
+    }
+
+    private static Operation createAuditInsert(long branch) {
+        return new Operation(
+                "INSERT INTO audit SELECT branch, balance FROM accounts WHERE branch <= $1 RETURNING *",
+                List.of(branch),
+                false,
+                model -> {
+                    List<Row> rows = model.selectAccounts(account -> account.branch() <= branch)
+                            .map(account -> Row.of(account.branch(), account.balance()))
+                            .toList();
+                    model.audit.addAll(rows);
+                    return rows;
+                });
+    }
+
+    private static Operation createUpsert(long id, long branch, long amount) {
+        return new Operation(
+                "INSERT INTO accounts VALUES ($1, $2, $3) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1 RETURNING *",
+                List.of(id, branch, amount),
+                false,
+                model -> {
+                    List<Account> existing =
+                            model.selectAccounts(account -> account.id() == id).toList();
+                    return model.replace(
+                            existing,
+                            List.of(
+                                    existing.isEmpty()
+                                            ? new Account(id, branch, amount, null)
+                                            : existing.getFirst()
+                                                    .withBalance(
+                                                            existing.getFirst().balance() + 1)));
+                });
     }
 
     private static Operation createUpdate(
