@@ -21,14 +21,10 @@ final class PlanningMemory {
     private static final int PLAN_BYTES_PER_TOKEN = 96;
     private static final int CHARACTERS_PER_TOKEN = 8;
 
-    private final SessionResources resources;
-
     /** The estimates for one text. {@code peakBlockCount} is 0 if it needs no admission. */
     record Estimate(int peakBlockCount, long parseTreeBytes, long planBytes) {}
 
-    PlanningMemory(SessionResources resources) {
-        this.resources = resources;
-    }
+    private PlanningMemory() {}
 
     static Estimate estimate(String text) {
         boolean isShort = text.length() <= MAX_SHORT_TEXT_LENGTH;
@@ -42,7 +38,7 @@ final class PlanningMemory {
     }
 
     /** Runs {@code work} on a text once the gateway has the memory for it. */
-    <T extends @Nullable Object> T runAdmitted(Estimate estimate, Supplier<T> work) {
+    static <T extends @Nullable Object> T runAdmitted(SessionResources resources, Estimate estimate, Supplier<T> work) {
         if (estimate.peakBlockCount() == 0) {
             return work.get();
         }

@@ -34,13 +34,11 @@ final class StatementPreparer {
     private final PlanCache planCache;
     private final SessionResources resources;
     private final TransactionMachine machine;
-    private final PlanningMemory planningMemory;
 
     StatementPreparer(PlanCache planCache, SessionResources resources, TransactionMachine machine) {
         this.planCache = planCache;
         this.resources = resources;
         this.machine = machine;
-        this.planningMemory = new PlanningMemory(resources);
     }
 
     static boolean isDeclared(int oid) {
@@ -56,15 +54,15 @@ final class StatementPreparer {
     /** Prepares the text of a Parse message. */
     PreparedStatement prepareText(String text, int[] declaredOids) {
         PlanningMemory.Estimate estimate = PlanningMemory.estimate(text);
-        return planningMemory.runAdmitted(
-                estimate, () -> prepareAdmittedText(text, estimate.planBytes(), declaredOids));
+        return PlanningMemory.runAdmitted(
+                resources, estimate, () -> prepareAdmittedText(text, estimate.planBytes(), declaredOids));
     }
 
     /** Passes {@code executor} each statement of a simple Query, and whether it is the last, once the one before it has started. */
     void prepareQuery(String text, BiConsumer<PreparedStatement, Boolean> executor) {
         PlanningMemory.Estimate estimate = PlanningMemory.estimate(text);
         List<ParsedStatement> statements = new ArrayList<>(0);
-        PreparedStatement single = planningMemory.runAdmitted(estimate, () -> {
+        PreparedStatement single = PlanningMemory.runAdmitted(resources, estimate, () -> {
             PreparedStatement normalized = tryPrepareNormalized(text, estimate.planBytes());
             if (normalized != null) {
                 return normalized;
@@ -91,7 +89,7 @@ final class StatementPreparer {
     /** Prepares a statement that is part of a longer text. */
     PreparedStatement prepareStatement(ParsedStatement parsed, List<SqlType> declaredTypes) {
         PlanningMemory.Estimate estimate = PlanningMemory.estimate(parsed.text());
-        return planningMemory.runAdmitted(estimate, () -> {
+        return PlanningMemory.runAdmitted(resources, estimate, () -> {
             PreparedStatement normalized =
                     declaredTypes.isEmpty() ? tryPrepareNormalized(parsed.text(), estimate.planBytes()) : null;
             return normalized != null
