@@ -13,12 +13,13 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,44 +33,44 @@ final class Tail {
     /** Bounds the time for which one read can delay other commits. */
     private static final int MAX_SCANNED_COUNT = 16_384;
 
-    /** The heap that a change takes beyond its encoded rows, including their decoded values. */
-    private static final int OVERHEAD_BYTES = 320;
-
     private final Int2ObjectOpenHashMap<TableTail> tables = new Int2ObjectOpenHashMap<>();
-    private final ArrayDeque<Version> versions = new ArrayDeque<>();
     private final long startTimestamp;
-    private final long maxBytes;
-    private long bytes;
+    private final ChangeRing ring;
+
+    /** Numbers the lists of columns that equality reads have used, from 1. */
+    private final Map<List<Integer>, Integer> columnListIds = new HashMap<>();
+
+    /** Per slot of the ring, the columns whose key hashes the first scan by those columns computed for later ones. */
+    private final int[] hashedColumnListIds;
+
+    private final int[] oldKeyHashes;
+    private final int[] newKeyHashes;
 
     Tail(long startTimestamp, long maxBytes) {
         this.startTimestamp = startTimestamp;
-        this.maxBytes = maxBytes;
+        ring = new ChangeRing(maxBytes, this::invalidate);
+        hashedColumnListIds = new int[ring.getSlotCount()];
+        oldKeyHashes = new int[ring.getSlotCount()];
+        newKeyHashes = new int[ring.getSlotCount()];
     }
 
     void append(long timestamp, TableChanges changes) {
         TableTail table = getTable(changes.tableId());
         for (RowChange change : changes.changes()) {
-            Version version = new Version(table, timestamp, change);
-            version.previous = table.latestByKey.put(change.key(), version);
-            table.versions.addLast(version);
-            versions.addLast(version);
-            bytes += version.bytes;
-        }
-        while (bytes > maxBytes) {
-            evictOldest();
+            table.newestSequence = ring.append(changes.tableId(), timestamp, change, table.newestSequence);
+            hashedColumnListIds[ring.getSlot(table.newestSequence)] = 0;
         }
     }
 
     /** Notes that the table changed at {@code timestamp} in ways that the tail does not hold. */
     void invalidate(int tableId, long timestamp) {
-        getTable(tableId).horizon = timestamp;
+        TableTail table = getTable(tableId);
+        table.horizon = Math.max(table.horizon, timestamp);
     }
 
     /** Returns whether the row with {@code key} may have changed after {@code afterTimestamp}. */
     boolean mayHaveChanged(int tableId, Bytes key, long afterTimestamp) {
-        TableTail table = getTable(tableId);
-        Version latest = table.latestByKey.get(key);
-        return afterTimestamp < table.horizon || (latest != null && latest.timestamp > afterTimestamp);
+        return afterTimestamp < getTable(tableId).horizon || ring.findChange(tableId, key, afterTimestamp) != null;
     }
 
     /** Returns the retractions and insertions after {@code afterTimestamp} that {@code spec} selects, ignoring its reduction. */
@@ -78,113 +79,82 @@ final class Tail {
         if (afterTimestamp < table.horizon) {
             throw new TooLargeException();
         }
-        Version newest = table.versions.peekLast();
-        if (newest == null || newest.timestamp <= afterTimestamp) {
+        if (!ring.isAfter(table.newestSequence, afterTimestamp)) {
             return List.of();
         }
         Set<Bytes> keys = Updates.findPrimaryKeys(spec, definition);
-        return keys == null ? scan(table, spec, afterTimestamp) : lookUp(table, spec, keys, afterTimestamp);
+        return keys == null ? scan(table, spec, afterTimestamp) : lookUp(spec, keys, afterTimestamp);
     }
 
-    private static List<Update> lookUp(TableTail table, ReadSpec spec, Set<Bytes> keys, long afterTimestamp) {
+    private List<Update> lookUp(ReadSpec spec, Set<Bytes> keys, long afterTimestamp) {
         List<Update> updates = new ArrayList<>(0);
         RowSelector selector = null;
         for (Bytes key : keys) {
-            Version latest = table.latestByKey.get(key);
-            if (latest != null && latest.timestamp > afterTimestamp) {
-                Version earliest = latest;
-                while (earliest.previous != null && earliest.previous.timestamp > afterTimestamp) {
-                    earliest = earliest.previous;
-                }
+            RowChange change = ring.findChange(spec.tableId(), key, afterTimestamp);
+            if (change != null) {
                 selector = selector == null ? RowSelector.compile(spec) : selector;
-                Updates.addMatches(
-                        new RowChange(key, earliest.change.oldRow(), latest.change.newRow()),
-                        selector::matchesFilter,
-                        updates);
+                Updates.addMatches(change, selector::matchesFilter, updates);
             }
         }
         return updates;
     }
 
-    private static List<Update> scan(TableTail table, ReadSpec spec, long afterTimestamp) {
+    private List<Update> scan(TableTail table, ReadSpec spec, long afterTimestamp) {
         List<Update> updates = new ArrayList<>(0);
         Predicate<Row> selector = RowSelector.compile(spec)::matches;
-        KeyCondition.Equal equal = spec.condition() instanceof KeyCondition.Equal condition ? condition : null;
+        LongPredicate mayMatch =
+                spec.condition() instanceof KeyCondition.Equal equal ? createHashFilter(equal) : _ -> true;
         int scannedCount = 0;
-        for (Version version : table.versions.reversed()) {
-            if (version.timestamp <= afterTimestamp) {
-                break;
-            }
+        for (long sequence = table.newestSequence;
+                ring.isAfter(sequence, afterTimestamp);
+                sequence = ring.getPreviousInTable(sequence)) {
             if (++scannedCount > MAX_SCANNED_COUNT) {
                 throw new TooLargeException();
             }
-            if (equal == null || version.hasKeyIn(equal)) {
-                Updates.addMatches(version.change, selector, updates);
+            if (mayMatch.test(sequence)) {
+                Updates.addMatches(ring.readChange(sequence), selector, updates);
             }
         }
         return updates;
     }
 
-    private void evictOldest() {
-        Version version = versions.removeFirst();
-        TableTail table = version.table;
-        table.versions.removeFirst();
-        table.latestByKey.remove(version.change.key(), version);
-        table.horizon = Math.max(table.horizon, version.timestamp);
-        version.previous = null;
-        bytes -= version.bytes;
+    /** Returns a test that rejects most changes that {@code condition} does not select, without decoding their rows. */
+    private LongPredicate createHashFilter(KeyCondition.Equal condition) {
+        int columnListId = columnListIds.computeIfAbsent(condition.columns(), _ -> columnListIds.size() + 1);
+        IntOpenHashSet hashes = new IntOpenHashSet(condition.keys().size());
+        condition.keys().forEach(key -> hashes.add(key.hashCode()));
+        return sequence -> {
+            int slot = ring.getSlot(sequence);
+            if (hashedColumnListIds[slot] != columnListId) {
+                RowChange change = ring.readChange(sequence);
+                oldKeyHashes[slot] = hashKey(change.oldRow(), condition.columns());
+                newKeyHashes[slot] = hashKey(change.newRow(), condition.columns());
+                hashedColumnListIds[slot] = columnListId;
+            }
+            return hashes.contains(oldKeyHashes[slot]) || hashes.contains(newKeyHashes[slot]);
+        };
+    }
+
+    private static int hashKey(@Nullable Row row, List<Integer> columns) {
+        return row == null ? 0 : KeyCodec.encodeColumns(row, columns).hashCode();
     }
 
     private TableTail getTable(int tableId) {
-        return tables.computeIfAbsent(tableId, _ -> new TableTail(startTimestamp));
+        TableTail table = tables.get(tableId);
+        if (table == null) {
+            table = new TableTail(startTimestamp);
+            tables.put(tableId, table);
+        }
+        return table;
     }
 
     private static final class TableTail {
-        private final ArrayDeque<Version> versions = new ArrayDeque<>();
-        private final Map<Bytes, Version> latestByKey = new HashMap<>();
+        private long newestSequence = ChangeRing.NONE;
         /** The tail holds every change after this timestamp. */
         private long horizon;
 
         TableTail(long horizon) {
             this.horizon = horizon;
-        }
-    }
-
-    private static final class Version {
-        private final TableTail table;
-        private final long timestamp;
-        private final RowChange change;
-        private final int bytes;
-        private @Nullable Version previous;
-        /** The columns of {@link #oldKey} and {@link #newKey}, which the first scan by those columns computes for later ones. */
-        private List<Integer> keyColumns = List.of();
-
-        private @Nullable Bytes oldKey;
-        private @Nullable Bytes newKey;
-
-        Version(TableTail table, long timestamp, RowChange change) {
-            this.table = table;
-            this.timestamp = timestamp;
-            this.change = change;
-            bytes = OVERHEAD_BYTES + getLength(change.oldRow()) + getLength(change.newRow());
-        }
-
-        boolean hasKeyIn(KeyCondition.Equal condition) {
-            if (!keyColumns.equals(condition.columns())) {
-                keyColumns = condition.columns();
-                oldKey = encodeKey(change.oldRow());
-                newKey = encodeKey(change.newRow());
-            }
-            return (oldKey != null && condition.keys().contains(oldKey))
-                    || (newKey != null && condition.keys().contains(newKey));
-        }
-
-        private @Nullable Bytes encodeKey(@Nullable Row row) {
-            return row == null ? null : KeyCodec.encodeColumns(row, keyColumns);
-        }
-
-        private static int getLength(@Nullable Row row) {
-            return row == null ? 0 : row.getEncoded().length;
         }
     }
 }

@@ -1,0 +1,174 @@
+package dev.tidemark.commit.sequencer;
+
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.codec.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fixed amount of memory that holds the most recent row changes. Each has a <em>sequence</em> number, and links to the
+ * previous change of its table and to the previous one whose key has the same hash bucket.
+ *
+ * <p>It consists of primitive arrays, so the garbage collector never traces or moves a change. Links point backward in time
+ * and are never removed: a search ends at the first change that is too old.
+ */
+final class ChangeRing {
+    /** The sequence of no change. It is lower than any other. */
+    static final long NONE = 0;
+
+    /** The share of the memory per change; about a fifth of it goes to the arrays, and the rest to encoded rows. */
+    private static final int BYTES_PER_CHANGE = 256;
+
+    private final int slotMask;
+    private final long[] timestamps;
+    private final int[] tableIds;
+    private final int[] keyHashes;
+    private final long[] dataPositions;
+    private final long[] previousInTable;
+    private final long[] previousInBucket;
+    private final long[] newestInBucket;
+    private final byte[] data;
+    private final ByteWriter scratch = new ByteWriter(256);
+    private final EvictionListener listener;
+    private long oldestSequence = NONE + 1;
+    private long nextSequence = NONE + 1;
+    private long dataEnd;
+
+    /** Learns of the changes that the ring no longer holds. */
+    interface EvictionListener {
+        void recordEviction(int tableId, long timestamp);
+    }
+
+    ChangeRing(long maxBytes, EvictionListener listener) {
+        int slotCount = Integer.highestOneBit(Math.toIntExact(maxBytes / BYTES_PER_CHANGE));
+        slotMask = slotCount - 1;
+        timestamps = new long[slotCount];
+        tableIds = new int[slotCount];
+        keyHashes = new int[slotCount];
+        dataPositions = new long[slotCount];
+        previousInTable = new long[slotCount];
+        previousInBucket = new long[slotCount];
+        newestInBucket = new long[slotCount];
+        data = new byte[Math.toIntExact(maxBytes / 4 * 3)];
+        this.listener = listener;
+    }
+
+    /** Appends {@code change} after the change {@code previousSequence} of its table, and returns the table's newest sequence. */
+    long append(int tableId, long timestamp, RowChange change, long previousSequence) {
+        scratch.reset();
+        scratch.writeBytes(change.key().getArray());
+        writeRow(change.oldRow());
+        writeRow(change.newRow());
+        int length = scratch.getLength();
+        if (length > data.length) {
+            listener.recordEviction(tableId, timestamp);
+            return previousSequence;
+        }
+        long position = reserve(length);
+        System.arraycopy(scratch.getArray(), 0, data, (int) (position % data.length), length);
+        int slot = getSlot(nextSequence);
+        int bucket = getBucket(tableId, change.key());
+        timestamps[slot] = timestamp;
+        tableIds[slot] = tableId;
+        keyHashes[slot] = change.key().hashCode();
+        dataPositions[slot] = position;
+        previousInTable[slot] = previousSequence;
+        previousInBucket[slot] = newestInBucket[bucket];
+        newestInBucket[bucket] = nextSequence;
+        return nextSequence++;
+    }
+
+    /** Returns whether the ring holds the change {@code sequence}, and its timestamp is after {@code afterTimestamp}. */
+    boolean isAfter(long sequence, long afterTimestamp) {
+        return sequence >= oldestSequence && timestamps[getSlot(sequence)] > afterTimestamp;
+    }
+
+    long getPreviousInTable(long sequence) {
+        return previousInTable[getSlot(sequence)];
+    }
+
+    /** Returns the net change of {@code key} after {@code afterTimestamp}, or null if the ring holds none. */
+    @Nullable
+    RowChange findChange(int tableId, Bytes key, long afterTimestamp) {
+        long newest = NONE;
+        long oldest = NONE;
+        for (long sequence = newestInBucket[getBucket(tableId, key)];
+                isAfter(sequence, afterTimestamp);
+                sequence = previousInBucket[getSlot(sequence)]) {
+            if (hasKey(sequence, tableId, key)) {
+                newest = Math.max(newest, sequence);
+                oldest = sequence;
+            }
+        }
+        if (newest == NONE) {
+            return null;
+        }
+        return newest == oldest
+                ? readChange(newest)
+                : new RowChange(
+                        key, readChange(oldest).oldRow(), readChange(newest).newRow());
+    }
+
+    RowChange readChange(long sequence) {
+        ByteReader reader = openReader(sequence);
+        return new RowChange(Bytes.wrap(reader.readBytes()), readRow(reader), readRow(reader));
+    }
+
+    int getSlotCount() {
+        return slotMask + 1;
+    }
+
+    /** Returns an index below {@link #getSlotCount} that no other change in the ring has. */
+    int getSlot(long sequence) {
+        return (int) sequence & slotMask;
+    }
+
+    /** Evicts changes until there is a free slot and {@code length} contiguous bytes, and returns the position of those. */
+    private long reserve(int length) {
+        int contiguousLength = data.length - (int) (dataEnd % data.length);
+        long position = length <= contiguousLength ? dataEnd : dataEnd + contiguousLength;
+        dataEnd = position + length;
+        while (oldestSequence < nextSequence) {
+            int slot = getSlot(oldestSequence);
+            if (nextSequence - oldestSequence <= slotMask && dataEnd - dataPositions[slot] <= data.length) {
+                break;
+            }
+            listener.recordEviction(tableIds[slot], timestamps[slot]);
+            oldestSequence++;
+        }
+        return position;
+    }
+
+    private boolean hasKey(long sequence, int tableId, Bytes key) {
+        int slot = getSlot(sequence);
+        if (keyHashes[slot] != key.hashCode() || tableIds[slot] != tableId) {
+            return false;
+        }
+        ByteReader reader = openReader(sequence);
+        int length = reader.readCount();
+        return Arrays.equals(
+                data, reader.getPosition(), reader.getPosition() + length, key.getArray(), 0, key.getLength());
+    }
+
+    private int getBucket(int tableId, Bytes key) {
+        return (key.hashCode() + tableId) & slotMask;
+    }
+
+    private ByteReader openReader(long sequence) {
+        int offset = (int) (dataPositions[getSlot(sequence)] % data.length);
+        return new ByteReader(data, offset, data.length - offset);
+    }
+
+    /** An absent row takes no bytes, which no encoded row does. */
+    private void writeRow(@Nullable Row row) {
+        scratch.writeBytes(row == null ? Bytes.EMPTY.getArray() : row.getEncoded());
+    }
+
+    private static @Nullable Row readRow(ByteReader reader) {
+        byte[] encoded = reader.readBytes();
+        return encoded.length == 0 ? null : Row.wrapEncoded(encoded);
+    }
+}

@@ -1,0 +1,62 @@
+package dev.tidemark.commit.sequencer;
+
+import static dev.tidemark.commit.sequencer.SequencerFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.change.TableChanges;
+import dev.tidemark.commit.change.TooLargeException;
+import dev.tidemark.commit.change.Updates;
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class TailTest {
+    /** Rows of up to 4 KB in 4 KB of memory exercise wrap-around, eviction by bytes and by slots, and oversized changes. */
+    @Property(seed = "1", tries = 200)
+    void answersExactlyOrRefuses(@ForAll long seed) {
+        Random random = new Random(seed);
+        Tail tail = new Tail(0, 4096);
+        List<Map<Long, Row>> states = new ArrayList<>(List.of(Map.of()));
+        int answeredCount = 0;
+        for (int timestamp = 1; timestamp <= 200; timestamp++) {
+            Map<Long, Row> state = new HashMap<>(states.getLast());
+            long id = random.nextInt(40);
+            Row row = Row.of(
+                    id, (long) random.nextInt(4), "x".repeat(random.nextInt(random.nextInt(10) == 0 ? 4000 : 50)));
+            tail.append(
+                    timestamp,
+                    new TableChanges(
+                            TABLE.id(), false, List.of(new RowChange(KeyCodec.encode(id), state.put(id, row), row))));
+            states.add(state);
+
+            int afterTimestamp = Math.max(0, timestamp - random.nextInt(20));
+            int column = random.nextInt(2);
+            KeyCondition condition =
+                    new KeyCondition.Equal(List.of(column), Set.of(KeyCodec.encode(column == 0 ? id : 1L)));
+            List<Update> expected = new ArrayList<>();
+            state.values().stream().filter(condition::matches).forEach(match -> expected.add(new Update(match, 1)));
+            states.get(afterTimestamp).values().stream()
+                    .filter(condition::matches)
+                    .forEach(match -> expected.add(new Update(match, -1)));
+            try {
+                assertThat(Updates.consolidate(tail.select(ReadSpec.of(TABLE.id(), condition), TABLE, afterTimestamp)))
+                        .containsExactlyInAnyOrderElementsOf(Updates.consolidate(expected));
+                answeredCount++;
+            } catch (TooLargeException e) {
+                assertThat(afterTimestamp).isLessThan(timestamp);
+            }
+        }
+        assertThat(answeredCount).isBetween(20, 199);
+    }
+}
