@@ -37,8 +37,11 @@ final class DiskFaults {
         Files.move(replacement, directory, StandardCopyOption.REPLACE_EXISTING);
     }
 
-    /** Truncates one random file of each directory or inverts a byte in it, and returns what it did. */
-    static List<String> corruptFiles(Path directory, RandomGenerator random) throws IOException {
+    /**
+     * Damages {@code everyFile}, or else one random file of each directory, and returns what it did. The first leaves a
+     * node nothing to trust, and the second leaves it data that looks usable.
+     */
+    static List<String> corruptFiles(Path directory, boolean everyFile, RandomGenerator random) throws IOException {
         List<Path> files;
         try (Stream<Path> paths = Files.walk(directory)) {
             files = paths.filter(
@@ -51,23 +54,27 @@ final class DiskFaults {
                         path -> requireNonNull(path.getParent()), TreeMap::new, Collectors.toList()));
         List<String> changes = new ArrayList<>();
         for (List<Path> siblings : filesByDirectory.values()) {
-            Path path = siblings.get(random.nextInt(siblings.size()));
-            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-                // Low offsets are more likely, because the end of a preallocated file holds no data.
-                long offset = (long) (Math.pow(random.nextDouble(), 3) * file.length());
-                boolean truncate = random.nextInt(3) == 0;
-                if (truncate) {
-                    file.setLength(offset);
-                } else {
-                    file.seek(offset);
-                    int value = file.read();
-                    file.seek(offset);
-                    file.write(~value);
-                }
-                changes.add((truncate ? "truncated " : "inverted a byte of ") + directory.relativize(path) + " at "
-                        + offset);
+            for (Path path : everyFile ? siblings : List.of(siblings.get(random.nextInt(siblings.size())))) {
+                changes.add(directory.relativize(path) + " " + corruptFile(path, random));
             }
         }
         return changes;
+    }
+
+    /** Truncates the file at {@code path} or inverts a byte in it, and returns what it did. */
+    private static String corruptFile(Path path, RandomGenerator random) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            // Low offsets are more likely, because the end of a preallocated file holds no data.
+            long offset = (long) (Math.pow(random.nextDouble(), 3) * file.length());
+            if (random.nextInt(3) == 0) {
+                file.setLength(offset);
+                return "truncated at " + offset;
+            }
+            file.seek(offset);
+            int value = file.read();
+            file.seek(offset);
+            file.write(~value);
+            return "inverted at " + offset;
+        }
     }
 }

@@ -43,6 +43,10 @@ public enum FaultKind {
     static final Set<FaultKind> NETWORK_KINDS = Sets.immutableEnumSet(PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION);
     static final Set<FaultKind> SYSCALL_KINDS = Sets.immutableEnumSet(SLOW_DISK, FAILED_DISK, CLOCK_JUMP);
 
+    /** The kinds after which a target may be down. After any other kind, a stopped target has crashed. */
+    static final Set<FaultKind> STOPPING_KINDS =
+            Set.of(KILL, RESTART, KILL_MINORITY, KILL_ALL, EMPTY_DISK, OLD_DISK, CORRUPT_DISK, FAILED_DISK);
+
     /** Parses a comma-separated list of names in either case, or {@code all}, or {@code none}. */
     public static Set<FaultKind> parseKinds(String names) {
         if (names.equals("all") || names.equals("none")) {

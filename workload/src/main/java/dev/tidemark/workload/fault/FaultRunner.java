@@ -76,7 +76,7 @@ public final class FaultRunner {
         long stallMillis = stalls.takeWindowStallMillis();
         Stopwatch recovery = Stopwatch.createStarted();
         repair.repairFault();
-        awaitRecovery(targetIds);
+        awaitRecovery(FaultKind.STOPPING_KINDS.contains(kind) ? targetIds : List.of());
         return new FaultResult(
                 label,
                 targetIds,
@@ -139,9 +139,12 @@ public final class FaultRunner {
                 .filter(node -> node.hasState("stopped"))
                 .map(NodeStatus::id)
                 .toList();
-        List<String> crashedIds = stoppedIds.stream()
-                .filter(id -> !faultedIds.contains(id) && !id.equals(corruptedNodeId))
-                .toList();
+        List<String> crashedIds = new ArrayList<>();
+        for (String id : stoppedIds) {
+            if (!faultedIds.contains(id) && !(id.equals(corruptedNodeId) && cluster.hasHaltedOnCorruptEntry(id))) {
+                crashedIds.add(id);
+            }
+        }
         if (!crashedIds.isEmpty()) {
             violations.report("node_crash", "nodes %s stopped without a fault; see their logs", crashedIds);
         }

@@ -10,6 +10,7 @@ import dev.tidemark.workload.cluster.Subprocess;
 import dev.tidemark.workload.cluster.TidemarkCluster;
 import dev.tidemark.workload.fault.ProxyNetwork.Link;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 public final class FaultyCluster implements AutoCloseable {
     private static final int PROXY_PORT_OFFSET = 350;
     private static final int MAX_PROXIED_NODE_COUNT = 12;
+    private static final int MAX_HALT_REPORT_LINE_COUNT = 100;
     private static final int EIO = 5;
     private static final int ENOSPC = 28;
     private static final Duration OLD_DISK_AGE = Duration.ofSeconds(6);
@@ -93,6 +95,14 @@ public final class FaultyCluster implements AutoCloseable {
         return cluster.readNodes();
     }
 
+    /** Returns whether the last output of the stopped node {@code nodeId} reports that it halted on a corrupt log entry. */
+    boolean hasHaltedOnCorruptEntry(String nodeId) throws IOException {
+        List<String> lines = Files.readAllLines(cluster.getDirectory().resolve("logs/node-" + nodeId + ".log"));
+        return lines.reversed().stream()
+                .limit(MAX_HALT_REPORT_LINE_COUNT)
+                .anyMatch(line -> line.endsWith(".segment is corrupt"));
+    }
+
     void startStoppedNodes() throws IOException {
         cluster.runClusterCommand("start", "--no-wait");
     }
@@ -113,8 +123,8 @@ public final class FaultyCluster implements AutoCloseable {
             case CORRUPT_DISK ->
                 killNodes(
                         targets,
-                        () -> System.err.println(
-                                "node " + node.id() + ": " + DiskFaults.corruptFiles(dataDirectory, random)));
+                        () -> System.err.println("node " + node.id() + ": "
+                                + DiskFaults.corruptFiles(dataDirectory, random.nextBoolean(), random)));
             case OLD_DISK -> {
                 Path copy = options.dataDirectory.resolve("old-disk");
                 killNodes(targets, () -> DiskFaults.copyDirectory(dataDirectory, copy))

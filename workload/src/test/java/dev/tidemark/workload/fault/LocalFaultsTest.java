@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -33,8 +34,13 @@ class LocalFaultsTest {
     @Test
     void corruptsFileContents() throws IOException {
         Path file = Files.writeString(directory.resolve("data"), "original");
-        assertThat(DiskFaults.corruptFiles(directory, new SplittableRandom(1))).hasSize(1);
-        assertThat(Files.readAllBytes(file)).isNotEqualTo("original".getBytes(StandardCharsets.UTF_8));
+        Path sibling = Files.writeString(directory.resolve("sibling"), "original");
+        assertThat(DiskFaults.corruptFiles(directory, true, new SplittableRandom(1)))
+                .hasSize(2);
+        assertThat(List.of(Files.readAllBytes(file), Files.readAllBytes(sibling)))
+                .doesNotContain("original".getBytes(StandardCharsets.UTF_8));
+        assertThat(DiskFaults.corruptFiles(directory, false, new SplittableRandom(1)))
+                .hasSize(1);
     }
 
     @Test
