@@ -23,6 +23,9 @@ final class DemoCommand implements Callable<Integer> {
     private static final int NODE_COUNT = 3;
     private static final String SCALE = "0.005";
 
+    /** The scale does not lower the rate of each hold writer, and at their default 2 cores fall behind. */
+    private static final String HOLD_INTERVAL_MILLIS = "200";
+
     @Override
     public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
         LocalCluster cluster = new LocalCluster(Files.createTempDirectory("tidemark-demo-"));
@@ -52,7 +55,9 @@ final class DemoCommand implements Callable<Integer> {
                         "--warmup",
                         "20",
                         "--duration",
-                        "30");
+                        "30",
+                        "--hold-interval",
+                        HOLD_INTERVAL_MILLIS);
     }
 
     private static int runLauncher(String... arguments) throws IOException, InterruptedException {
