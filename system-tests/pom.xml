@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tidemark-system-tests</artifactId>
   <description>Cluster fixture, fault tests, simulation and driver tests.</description>
+  <properties>
+    <!-- Test classes start their own clusters, so one runs for every 8 cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
@@ -52,8 +56,6 @@
         <groupId>org.apache.maven.plugins</groupId>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Test classes start their own clusters, so one runs for every 8 cores. -->
-          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <tidemark.home>${maven.multiModuleProjectDirectory}</tidemark.home>
           </systemPropertyVariables>
