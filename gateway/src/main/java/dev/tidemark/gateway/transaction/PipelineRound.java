@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One call to {@link Transaction#commit}: it divides queued statements into transactions, and maps the report back to them.
  */
-final class CommitRound {
+final class PipelineRound {
     private static final CommitReport.Statistics NO_WORK = new CommitReport.Statistics(0, 0, 0, 0, 0, 0);
     private static final SqlError ABORT = SqlError.of(SqlState.QUERY_CANCELED, "the transaction was rolled back");
     private static final Statement ABORTING_STATEMENT = new Statement(
@@ -45,7 +45,7 @@ final class CommitRound {
      * @param split whether each read-dependent write is its own transaction
      * @param abort whether the statements are only evaluated for their results, and then rolled back
      */
-    CommitRound(
+    PipelineRound(
             OpenTransaction transaction,
             List<QueuedStatement> statements,
             boolean split,

@@ -102,7 +102,7 @@ final class StatementRunner {
         transaction = null;
         try {
             boolean abort = ending == Ending.ROLLBACK;
-            CommitRound round = new CommitRound(
+            PipelineRound round = new PipelineRound(
                     committing,
                     queue.getPrefix(count),
                     split,
@@ -121,7 +121,7 @@ final class StatementRunner {
         resources.sendNotice(Severity.WARNING, BLIND_WRITES_COMMITTED);
     }
 
-    private void answerRound(CommitRound round, int count, Ending ending) {
+    private void answerRound(PipelineRound round, int count, Ending ending) {
         // The history comes first, because sending a result can fail.
         Queue<PendingNotice> notices = new ArrayDeque<>(1);
         round.visitCommits(history.getStatementCount() - (ending == Ending.DDL ? 1 : 0), (lastNumber, timestamp) -> {

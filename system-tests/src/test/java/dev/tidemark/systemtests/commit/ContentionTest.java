@@ -6,37 +6,23 @@ import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.systemtests.fixture.TestCluster;
-import java.io.IOException;
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Many sessions on a few rows. No statement may fail, and a change computed from a stale row would show in the totals. */
-class ContentionTest {
+class ContentionTest extends ThreeNodeFixture {
     private static final int SESSION_COUNT = 48;
     private static final int ITERATION_COUNT = 250;
 
-    private static TestCluster cluster;
     private Connection connection;
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = TestCluster.start(3);
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
-    }
 
     @BeforeEach
     void connect() throws SQLException {
@@ -155,7 +141,7 @@ class ContentionTest {
         assertThat(readLong(connection, "SELECT count(*) FROM events")).isEqualTo(insertedCount - expiredCount.get());
     }
 
-    private static long runSessions(Sessions.Iteration iteration) throws Exception {
+    private long runSessions(Sessions.Iteration iteration) throws Exception {
         return new Sessions(
                         cluster,
                         SESSION_COUNT,

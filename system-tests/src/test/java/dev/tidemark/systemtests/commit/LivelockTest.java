@@ -6,8 +6,7 @@ import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.systemtests.fixture.TestCluster;
-import java.io.IOException;
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -16,8 +15,6 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +22,7 @@ import org.junit.jupiter.api.Test;
  * Sweeps that {@code pg_sleep} slows to 20 s, against 60 sessions that each update a row every 10 ms. Each sweep must
  * commit after one scan, delete exactly the rows that match at its timestamp, and catch up only from concurrent updates.
  */
-class LivelockTest {
+class LivelockTest extends ThreeNodeFixture {
     private static final int ROW_COUNT = 400_000;
     private static final int WRITER_COUNT = 60;
 
@@ -33,18 +30,6 @@ class LivelockTest {
     private static final String DELAY = "pg_sleep(CASE WHEN h.id % 2000 = 0 THEN 0.1 ELSE 0 END) IS NOT NULL";
 
     private static final String HAS_OPEN_SHIPMENT = "EXISTS (SELECT 1 FROM shipments s WHERE s.id = h.id AND s.open)";
-
-    private static TestCluster cluster;
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = TestCluster.start(3);
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
-    }
 
     @BeforeEach
     void loadTables() throws SQLException {
@@ -94,7 +79,7 @@ class LivelockTest {
         }
     }
 
-    private static Sessions startWriters(String updatePrefix) throws SQLException {
+    private Sessions startWriters(String updatePrefix) throws SQLException {
         return new Sessions(cluster, WRITER_COUNT, (connection, sessionIndex, iterationIndex) -> {
             long id = (iterationIndex * WRITER_COUNT + sessionIndex) * 7919 % ROW_COUNT;
             Thread.sleep(10);
@@ -103,7 +88,7 @@ class LivelockTest {
     }
 
     /** Runs the sweep, checks its effect against the snapshots around its commit, and returns its EXPLAIN ANALYZE figures. */
-    private static Map<String, Long> runSweep(String predicate) throws SQLException {
+    private Map<String, Long> runSweep(String predicate) throws SQLException {
         try (Connection connection = cluster.connect()) {
             Map<String, Long> report = new HashMap<>();
             for (List<String> row :
@@ -123,7 +108,7 @@ class LivelockTest {
         }
     }
 
-    private static void assertIncremental(Map<String, Long> report, long maxScannedCount, long concurrentUpdateCount) {
+    private void assertIncremental(Map<String, Long> report, long maxScannedCount, long concurrentUpdateCount) {
         assertThat(report.get("Rows scanned")).isBetween(ROW_COUNT / 2L, maxScannedCount);
         assertThat(report.get("Updates caught up") + report.get("Updates folded"))
                 .isBetween(1L, 2 * concurrentUpdateCount);

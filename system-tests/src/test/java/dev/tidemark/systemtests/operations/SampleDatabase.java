@@ -3,12 +3,11 @@ package dev.tidemark.systemtests.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.systemtests.fixture.Queries;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
 /** A small database with every kind of stored object. Files of earlier releases hold it, so only append checks. */
 final class SampleDatabase {
@@ -30,11 +29,7 @@ final class SampleDatabase {
     private SampleDatabase() {}
 
     static void create(Connection connection) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            for (String text : STATEMENTS) {
-                statement.execute(text);
-            }
-        }
+        Queries.executeAll(connection, STATEMENTS.toArray(String[]::new));
     }
 
     /** Checks the rows, and then that sequences, constraints and views keep working. It changes the database. */
@@ -57,17 +52,8 @@ final class SampleDatabase {
     }
 
     static String queryText(Connection connection, String query) throws SQLException {
-        try (Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery(query)) {
-            StringJoiner rows = new StringJoiner(", ");
-            while (result.next()) {
-                StringJoiner values = new StringJoiner(" ");
-                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                    values.add(result.getString(column));
-                }
-                rows.add(values.toString());
-            }
-            return rows.toString();
-        }
+        return Queries.listRows(connection, query).stream()
+                .map(row -> String.join(" ", row))
+                .collect(Collectors.joining(", "));
     }
 }

@@ -3,38 +3,27 @@ package dev.tidemark.systemtests.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
-import dev.tidemark.systemtests.fixture.TestCluster;
-import java.io.IOException;
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.TestInstance;
 
 /** A three-node cluster with the table {@code t (id, v)}, which holds the row {@code (0, 0)} at the start of each test. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-abstract class ProtocolFixture {
+abstract class ProtocolFixture extends ThreeNodeFixture {
     static final String INCREMENT = "UPDATE t SET v = v + 1 WHERE id = 0";
 
-    TestCluster cluster;
     WireClient client;
 
     /** A session on another gateway. */
     WireClient observer;
 
     @BeforeAll
-    void startCluster() throws Exception {
-        cluster = TestCluster.start(3);
+    void createTable() {
         try (WireClient session = connect(1)) {
             assertThat(session.runQuery("CREATE TABLE t (id bigint PRIMARY KEY, v bigint NOT NULL)"))
                     .isEqualTo("C(CREATE TABLE) Z(I)");
         }
-    }
-
-    @AfterAll
-    void stopCluster() throws IOException {
-        cluster.close();
     }
 
     @BeforeEach

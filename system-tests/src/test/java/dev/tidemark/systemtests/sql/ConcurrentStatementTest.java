@@ -2,8 +2,7 @@ package dev.tidemark.systemtests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.systemtests.fixture.TestCluster;
-import java.io.IOException;
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -17,30 +16,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Statements whose meaning depends on what other sessions do at the same time: DDL under writes, upserts, and claiming jobs. */
-class ConcurrentStatementTest {
-    private static final int NODE_COUNT = 3;
+class ConcurrentStatementTest extends ThreeNodeFixture {
     private static final int SESSION_COUNT = 6;
-
-    private static TestCluster cluster;
 
     /** The work of one session. */
     private interface SessionTask {
         void run(Connection connection, int sessionIndex) throws SQLException;
-    }
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = TestCluster.start(NODE_COUNT);
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
     }
 
     @Test
@@ -93,7 +77,7 @@ class ConcurrentStatementTest {
         }
     }
 
-    private static void changeDefinitions(Connection connection) throws SQLException {
+    private void changeDefinitions(Connection connection) throws SQLException {
         for (int round = 0; round < 3; round++) {
             for (String text : List.of(
                     "DROP INDEX IF EXISTS by_code",
@@ -127,7 +111,7 @@ class ConcurrentStatementTest {
                 .isEqualTo("[200, 200]");
     }
 
-    private static void runSessions(SessionTask task) throws InterruptedException, ExecutionException {
+    private void runSessions(SessionTask task) throws InterruptedException, ExecutionException {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Callable<Void>> sessions = IntStream.range(0, SESSION_COUNT)
                     .<Callable<Void>>mapToObj(sessionIndex -> () -> {
@@ -143,7 +127,7 @@ class ConcurrentStatementTest {
         }
     }
 
-    private static int executeWithRetry(Connection connection, String text) throws SQLException {
+    private int executeWithRetry(Connection connection, String text) throws SQLException {
         while (true) {
             try (Statement statement = connection.createStatement()) {
                 return statement.executeUpdate(text);
@@ -155,13 +139,13 @@ class ConcurrentStatementTest {
         }
     }
 
-    private static long execute(String text) throws SQLException {
+    private long execute(String text) throws SQLException {
         try (Connection connection = cluster.connect()) {
             return executeWithRetry(connection, text);
         }
     }
 
-    private static String queryRow(String text) throws SQLException {
+    private String queryRow(String text) throws SQLException {
         try (Connection connection = cluster.connect()) {
             return StatementOutcome.execute(connection, text, false).lines().getLast();
         }

@@ -2,8 +2,7 @@ package dev.tidemark.systemtests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.systemtests.fixture.TestCluster;
-import java.io.IOException;
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,8 +11,6 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -21,27 +18,15 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Sends the same seeded queries, writes and atomic batches to a cluster and to PostgreSQL, where each materialized view is a plain one.
  * {@code -Dsql.seedCount=N -Dsql.firstSeed=S} runs other seeds.
  */
-class RandomStatementTest {
+class RandomStatementTest extends ThreeNodeFixture {
     private static final int STEP_COUNT = 150;
     private static final int VIEW_COUNT = 3;
 
     /** A statement that violates several constraints may report any of them. */
     private static final Set<String> CONSTRAINT_STATES = Set.of("21000", "23502", "23505", "23514");
 
-    private static TestCluster cluster;
-
     private final List<String> relationNames = new ArrayList<>(WriteGenerator.TABLE_NAMES);
     private DatabasePair databases;
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = TestCluster.start(3);
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
-    }
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("sql.firstSeed", 1);

@@ -1,29 +1,16 @@
 package dev.tidemark.systemtests.sql;
 
 import com.google.common.io.Resources;
-import dev.tidemark.systemtests.fixture.TestCluster;
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import org.assertj.core.api.SoftAssertions;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares with PostgreSQL the syntax, name resolution, DDL and errors that random statements do not reach. */
-class ScriptedStatementTest {
-    private static TestCluster cluster;
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = TestCluster.start(3);
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
-    }
+class ScriptedStatementTest extends ThreeNodeFixture {
 
     @ParameterizedTest(name = "{0}, simple queries: {1}")
     @CsvSource({"definitions.sql, false", "queries.sql, false", "queries.sql, true"})

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import com.google.common.reflect.ClassPath;
-import dev.tidemark.systemtests.fixture.TestCluster;
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.slf4j.LoggerFactory;
@@ -28,10 +26,8 @@ import org.slf4j.LoggerFactory;
  * Runs files of the sqllogictest corpus. The corpus records what SQLite does, so PostgreSQL runs the same commands and decides each
  * record that differs. {@code -Dsqllogictest.files=REGEX} selects other files, such as {@code index/delete/.*}.
  */
-class SqlLogicTest {
+class SqlLogicTest extends ThreeNodeFixture {
     private static final String DEFAULT_FILES = "evidence/slt_lang_update|select1|index/delete/100/slt_good_3";
-
-    private static TestCluster cluster;
 
     private enum Verdict {
         PASSED,
@@ -45,16 +41,6 @@ class SqlLogicTest {
             List<String> values,
             boolean isExpected,
             @Nullable String sqlState) {}
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = TestCluster.start(3);
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
-    }
 
     static Stream<String> listFiles() throws IOException {
         String pattern = "test/(" + System.getProperty("sqllogictest.files", DEFAULT_FILES) + ")\\.test";
