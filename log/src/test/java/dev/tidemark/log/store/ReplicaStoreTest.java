@@ -12,12 +12,18 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -156,6 +162,42 @@ class ReplicaStoreTest {
 
     private static ReplicaStore openStore(Path storeDirectory) throws IOException {
         return new ReplicaStore(storeDirectory, ADDRESS, SEGMENT_BYTES);
+    }
+
+    /** A process kill keeps the page cache, so this observes the file operations themselves, through Flight Recorder. */
+    @Test
+    void syncsEveryWriteBeforeAnAppendOrVoteReturns(@TempDir Path recordingDirectory) throws IOException {
+        Path recordingFile = recordingDirectory.resolve("operations.jfr");
+        try (ReplicaStore store = openStore(directory)) {
+            List<Runnable> operations = List.of(
+                    () -> store.getStateFile().updateState(state -> state.withVote(1, ADDRESS)),
+                    () -> appendBatch(store.getLog(), 1, 3, PAYLOAD_BYTES),
+                    () -> appendBatch(store.getLog(), 1, 3, SEGMENT_BYTES));
+            for (Runnable operation : operations) {
+                assertThat(recordLastFileEvents(operation, recordingFile).values())
+                        .containsOnly("jdk.FileForce");
+            }
+        }
+    }
+
+    /** Returns, by path, the type of the last write or sync that {@code operation} makes on the current thread. */
+    private static Map<String, String> recordLastFileEvents(Runnable operation, Path recordingFile) throws IOException {
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileWrite").withoutThreshold().with("throttle", "off");
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            operation.run();
+            recording.stop();
+            recording.dump(recordingFile);
+        }
+        long threadId = Thread.currentThread().threadId();
+        return RecordingFile.readAllEvents(recordingFile).stream()
+                .filter(event -> event.getThread().getJavaThreadId() == threadId && event.getString("path") != null)
+                .sorted(Comparator.comparing(RecordedEvent::getEndTime))
+                .collect(Collectors.toMap(
+                        event -> event.getString("path"),
+                        event -> event.getEventType().getName(),
+                        (_, later) -> later));
     }
 
     private static void saveSnapshot(ReplicaStore store, long index) {
