@@ -2,6 +2,7 @@ package dev.tidemark.commit.change;
 
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.ByteWriter;
@@ -10,14 +11,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects staged updates by table and partition. Not thread-safe. */
 public final class ChunkBuffers {
     private final Map<Integer, ByteWriter[]> writersByTable = new Int2ObjectArrayMap<>();
+    private final Int2ObjectArrayMap<KeyBounds> keyBounds = new Int2ObjectArrayMap<>();
     private final int partitionCount;
     private final int chunkBytes;
     private long bufferedBytes;
@@ -32,6 +33,7 @@ public final class ChunkBuffers {
     public SequencerRequest.@Nullable ChunkData add(TableUpdate update) {
         int partition = Topology.getPartition(update.key(), partitionCount);
         ByteWriter writer = writersByTable.computeIfAbsent(update.tableId(), _ -> createWriters())[partition];
+        keyBounds.put(update.tableId(), KeyBounds.extend(keyBounds.get(update.tableId()), update.key()));
         bufferedBytes -= writer.getLength();
         LogFormat.writeUpdate(writer, update.row(), update.diff());
         if (writer.getLength() < chunkBytes) {
@@ -67,9 +69,9 @@ public final class ChunkBuffers {
         return bufferedBytes;
     }
 
-    /** Returns the tables of all updates that were ever added. */
-    public Set<Integer> getTableIds() {
-        return new TreeSet<>(writersByTable.keySet());
+    /** Returns, by table id, the bounds of the keys of all updates that were ever added. */
+    public Map<Integer, KeyBounds> getKeyBounds() {
+        return new TreeMap<>(keyBounds);
     }
 
     private ByteWriter[] createWriters() {

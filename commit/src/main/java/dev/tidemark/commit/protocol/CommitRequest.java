@@ -12,7 +12,6 @@ import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,10 +88,14 @@ public record CommitRequest(
      * The stage that holds all changes. Its transactions share one timestamp.
      *
      * @param chunkCount how many chunks were appended before this request
+     * @param keyBounds by table id, the bounds of the primary keys that the stage changes
      * @param finalChunks the updates that were not appended yet
      */
     public record StageCommit(
-            long stageId, int chunkCount, Set<Integer> tableIds, List<SequencerRequest.ChunkData> finalChunks) {}
+            long stageId,
+            int chunkCount,
+            Map<Integer, KeyBounds> keyBounds,
+            List<SequencerRequest.ChunkData> finalChunks) {}
 
     /**
      * Asks for a reservation in case of a mismatch.

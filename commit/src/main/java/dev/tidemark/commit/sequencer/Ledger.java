@@ -134,7 +134,7 @@ final class Ledger {
         appendChunks(stage.stageId(), stage.finalChunks());
         appendChunks(stage.stageId(), corrections);
         appendControl(new ControlRecord.StageCommitted(stage.stageId()));
-        stage.tableIds().forEach(tableId -> tail.invalidate(tableId, getLastTimestamp()));
+        stage.keyBounds().forEach((tableId, bounds) -> tail.invalidateKeys(tableId, getLastTimestamp(), bounds));
         corrections.forEach(chunk -> tail.invalidate(chunk.tableId(), getLastTimestamp()));
     }
 

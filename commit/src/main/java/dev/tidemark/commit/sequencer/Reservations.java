@@ -169,7 +169,7 @@ final class Reservations {
         boolean covers(CommitRequest request, List<Effect> effects) {
             CommitRequest.StageCommit stage = request.stage();
             if (stage != null) {
-                return !Collections.disjoint(stage.tableIds(), selectorsByTable.keySet());
+                return !Collections.disjoint(stage.keyBounds().keySet(), selectorsByTable.keySet());
             }
             return effects.stream().flatMap(effect -> effect.changes().stream()).anyMatch(this::covers);
         }

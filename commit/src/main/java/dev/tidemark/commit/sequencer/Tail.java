@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -14,6 +15,7 @@ import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class Tail {
     /** Bounds the time for which one read can delay other commits. */
     private static final int MAX_SCANNED_COUNT = 16_384;
+
+    private static final int MAX_STAGED_COMMIT_COUNT = 64;
 
     private final Int2ObjectOpenHashMap<TableTail> tables = new Int2ObjectOpenHashMap<>();
     private final long startTimestamp;
@@ -68,15 +72,29 @@ final class Tail {
         table.horizon = Math.max(table.horizon, timestamp);
     }
 
+    /**
+     * Notes a staged commit, whose changes the tail does not hold. Reads of primary keys outside {@code bounds} stay
+     * answerable, so deleting the oldest rows of a table does not send every concurrent insertion back to its gateway.
+     */
+    void invalidateKeys(int tableId, long timestamp, KeyBounds bounds) {
+        ArrayDeque<StagedCommit> commits = getTable(tableId).stagedCommits;
+        commits.addFirst(new StagedCommit(timestamp, bounds));
+        if (commits.size() > MAX_STAGED_COMMIT_COUNT) {
+            invalidate(tableId, commits.removeLast().timestamp());
+        }
+    }
+
     /** Returns whether the row with {@code key} may have changed after {@code afterTimestamp}. */
     boolean mayHaveChanged(int tableId, Bytes key, long afterTimestamp) {
-        return afterTimestamp < getTable(tableId).horizon || ring.findChange(tableId, key, afterTimestamp) != null;
+        return getTable(tableId).lacksChanges(afterTimestamp, bounds -> bounds.contains(key))
+                || ring.findChange(tableId, key, afterTimestamp) != null;
     }
 
     /** Returns the retractions and insertions after {@code afterTimestamp} that {@code spec} selects, ignoring its reduction. */
     List<Update> select(ReadSpec spec, TableDefinition definition, long afterTimestamp) {
         TableTail table = getTable(spec.tableId());
-        if (afterTimestamp < table.horizon) {
+        if (table.lacksChanges(
+                afterTimestamp, bounds -> bounds.mayOverlap(spec.condition(), definition.primaryKey()))) {
             throw new TooLargeException();
         }
         if (!ring.isAfter(table.newestSequence, afterTimestamp)) {
@@ -148,13 +166,31 @@ final class Tail {
         return table;
     }
 
+    private record StagedCommit(long timestamp, KeyBounds bounds) {}
+
     private static final class TableTail {
+        /** Newest first. */
+        private final ArrayDeque<StagedCommit> stagedCommits = new ArrayDeque<>(0);
+
         private long newestSequence = ChangeRing.NONE;
-        /** The tail holds every change after this timestamp. */
+        /** The tail holds every change after this timestamp, except those of {@link #stagedCommits}. */
         private long horizon;
 
         TableTail(long horizon) {
             this.horizon = horizon;
+        }
+
+        /** Returns whether a read, whose keys {@code overlapsRead} tests, may select a change that the tail does not hold. */
+        boolean lacksChanges(long afterTimestamp, Predicate<KeyBounds> overlapsRead) {
+            for (StagedCommit commit : stagedCommits) {
+                if (commit.timestamp() <= afterTimestamp) {
+                    break;
+                }
+                if (overlapsRead.test(commit.bounds())) {
+                    return true;
+                }
+            }
+            return afterTimestamp < horizon;
         }
     }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Row;
@@ -156,7 +157,11 @@ final class SequencerFixture implements SequencerClock {
         }
 
         RequestDraft withStage(long stageId, int chunkCount) {
-            stage = new CommitRequest.StageCommit(stageId, chunkCount, Set.of(TABLE.id()), List.of());
+            stage = new CommitRequest.StageCommit(
+                    stageId,
+                    chunkCount,
+                    Map.of(TABLE.id(), new KeyBounds(KeyCodec.encode(0L), KeyCodec.encode(Long.MAX_VALUE))),
+                    List.of());
             return this;
         }
 

@@ -2,11 +2,13 @@ package dev.tidemark.commit.sequencer;
 
 import static dev.tidemark.commit.sequencer.SequencerFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
@@ -20,8 +22,50 @@ import java.util.Random;
 import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class TailTest {
+    private static final KeyBounds STAGED_KEYS = new KeyBounds(KeyCodec.encode(10L), KeyCodec.encode(20L));
+
+    @Test
+    void refusesOnlyReadsThatMayOverlapAStagedCommit() {
+        Tail tail = new Tail(0, 4096);
+        tail.invalidateKeys(TABLE.id(), 5, STAGED_KEYS);
+        for (ReadSpec spec :
+                List.of(createKeyRead(0, 9), createKeyRead(0, 21), createRangeRead(0, 10), createRangeRead(21, 30))) {
+            assertThat(tail.select(spec, TABLE, 4)).isEmpty();
+        }
+        for (ReadSpec spec : List.of(
+                createKeyRead(0, 10),
+                createKeyRead(0, 20),
+                createKeyRead(1, 9),
+                createRangeRead(0, 11),
+                createRangeRead(20, 30),
+                ReadSpec.of(TABLE.id(), KeyCondition.ALL))) {
+            assertThatThrownBy(() -> tail.select(spec, TABLE, 4)).isInstanceOf(TooLargeException.class);
+            assertThat(tail.select(spec, TABLE, 5)).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesEveryReadFromBeforeADiscardedStagedCommit() {
+        Tail tail = new Tail(0, 4096);
+        for (int timestamp = 1; timestamp <= 1000; timestamp++) {
+            tail.invalidateKeys(TABLE.id(), timestamp, STAGED_KEYS);
+        }
+        assertThatThrownBy(() -> tail.select(createKeyRead(0, 9), TABLE, 0)).isInstanceOf(TooLargeException.class);
+        assertThat(tail.select(createKeyRead(0, 9), TABLE, 990)).isEmpty();
+    }
+
+    private static ReadSpec createKeyRead(int column, long key) {
+        return ReadSpec.of(TABLE.id(), new KeyCondition.Equal(List.of(column), Set.of(KeyCodec.encode(key))));
+    }
+
+    private static ReadSpec createRangeRead(long lower, long upper) {
+        return ReadSpec.of(
+                TABLE.id(), new KeyCondition.Range(List.of(0), KeyCodec.encode(lower), KeyCodec.encode(upper)));
+    }
+
     /** Rows of up to 4 KB in 4 KB of memory exercise wrap-around, eviction by bytes and by slots, and oversized changes. */
     @Property(seed = "1", tries = 200)
     void answersExactlyOrRefuses(@ForAll long seed) {

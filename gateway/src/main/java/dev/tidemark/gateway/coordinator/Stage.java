@@ -111,7 +111,7 @@ final class Stage {
 
     CommitRequest.StageCommit createCommit() {
         flush();
-        return new CommitRequest.StageCommit(id, chunkCount, buffers.getTableIds(), buffers.copyChunks());
+        return new CommitRequest.StageCommit(id, chunkCount, buffers.getKeyBounds(), buffers.copyChunks());
     }
 
     private void flush(int maxBufferedBytes) {

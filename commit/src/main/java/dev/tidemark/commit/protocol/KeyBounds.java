@@ -1,0 +1,37 @@
+package dev.tidemark.commit.protocol;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.dataflow.source.KeyCondition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The lowest and the highest of a nonempty set of keys. */
+public record KeyBounds(Bytes minKey, Bytes maxKey) {
+    /** Returns the bounds of {@code key} and the keys within {@code bounds}, which is null for no keys. */
+    public static KeyBounds extend(@Nullable KeyBounds bounds, Bytes key) {
+        if (bounds == null) {
+            return new KeyBounds(key, key);
+        }
+        if (key.compareTo(bounds.maxKey) > 0) {
+            return new KeyBounds(bounds.minKey, key);
+        }
+        return key.compareTo(bounds.minKey) < 0 ? new KeyBounds(key, bounds.maxKey) : bounds;
+    }
+
+    /** Returns whether {@code condition} may select a key within these bounds, which consists of {@code keyColumns}. */
+    public boolean mayOverlap(KeyCondition condition, List<Integer> keyColumns) {
+        if (!condition.getColumns().equals(keyColumns)) {
+            return true;
+        }
+        return switch (condition) {
+            case KeyCondition.All _ -> true;
+            case KeyCondition.Equal equal -> equal.keys().stream().anyMatch(this::contains);
+            case KeyCondition.Range range ->
+                range.lower().compareTo(maxKey) <= 0 && range.upper().compareTo(minKey) > 0;
+        };
+    }
+
+    public boolean contains(Bytes key) {
+        return key.compareTo(minKey) >= 0 && key.compareTo(maxKey) <= 0;
+    }
+}
