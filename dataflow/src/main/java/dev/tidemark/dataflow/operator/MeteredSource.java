@@ -7,9 +7,9 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
 
 /** A source that abandons an evaluation by throwing {@link BudgetExceededException} once it has returned too many rows. */
-final class MeteredSource implements DataSource {
+public final class MeteredSource implements DataSource {
     /** Reports that the budget is used up. */
-    static final class BudgetExceededException extends RuntimeException {
+    public static final class BudgetExceededException extends RuntimeException {
         BudgetExceededException() {
             super(null, null, false, false);
         }
@@ -18,7 +18,7 @@ final class MeteredSource implements DataSource {
     private final DataSource source;
     private long remainingRowCount;
 
-    MeteredSource(DataSource source, long rowBudget) {
+    public MeteredSource(DataSource source, long rowBudget) {
         this.source = source;
         this.remainingRowCount = rowBudget;
     }

@@ -6,8 +6,11 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.operator.FragmentChanges;
+import dev.tidemark.dataflow.operator.MeteredSource;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.dataflow.source.ViewProgress;
+import dev.tidemark.gateway.coordinator.ClusterSource;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.coordinator.HistoryHold;
 import dev.tidemark.sql.catalog.Catalog;
@@ -37,6 +40,7 @@ final class CopyMaintainer implements AutoCloseable {
     private final Counter rowCount;
     private volatile @Nullable HistoryHold hold;
     private @Nullable FragmentChanges changes;
+    private CatchUpPolicy catchUpPolicy = new CatchUpPolicy();
     private long compiledVersion;
     private boolean needsRebuild;
 
@@ -61,29 +65,30 @@ final class CopyMaintainer implements AutoCloseable {
         return current == null ? Long.MAX_VALUE : current.getTimestamp();
     }
 
-    /** Brings the copy to the latest timestamp. It reads the progress anew, so it may follow any failure. */
+    /** Brings the copy toward the latest timestamp. It reads the progress anew, so it may follow any failure. */
     void advanceCopy() {
         long timestamp = coordinator.readLatestTimestamp(cancellation);
         Catalog catalog = coordinator.getCatalog();
         if (!catalog.tables().containsKey(copy.id())) {
             return;
         }
-        Environment environment = QueryEnvironments.create(
-                coordinator.openSource(cancellation).withCatalog(catalog), StatementContext.EMPTY, cancellation);
-        OptionalLong progress = ViewProgress.readProgress(environment.getSource(), copy.id(), timestamp);
+        ClusterSource source = coordinator.openSource(cancellation).withCatalog(catalog);
+        OptionalLong progress = ViewProgress.readProgress(source, copy.id(), timestamp);
         if (progress.isEmpty() || needsRebuild) {
             holdHistory(timestamp);
-            rebuildCount.increment();
-            commitRows(compileChanges(catalog).computeRebuild(environment, timestamp), progress, timestamp);
-            needsRebuild = false;
+            rebuildCopy(source, catalog, progress, timestamp);
             return;
         }
         holdHistory(progress.getAsLong());
         try {
-            commitRows(
-                    compileChanges(catalog).computeChanges(environment, progress.getAsLong(), timestamp),
-                    progress,
-                    timestamp);
+            long rowBudget = catchUpPolicy.takeRebuildBudget(timestamp - progress.getAsLong());
+            if (rowBudget == 0) {
+                applyChanges(source, catalog, progress.getAsLong(), timestamp);
+            } else {
+                rebuildCopy(new MeteredSource(source, rowBudget), catalog, progress, timestamp);
+            }
+        } catch (MeteredSource.BudgetExceededException _) {
+            LOG.info("The materialized view storage {} lags, and catching up is cheaper than a rebuild", copy.name());
         } catch (SqlException e) {
             if (!FragmentChanges.requiresRecomputation(e)) {
                 throw e;
@@ -94,6 +99,26 @@ final class CopyMaintainer implements AutoCloseable {
                     e.getMessage());
             needsRebuild = true;
         }
+    }
+
+    private void applyChanges(ClusterSource source, Catalog catalog, long progress, long latestTimestamp) {
+        long stepEnd = catchUpPolicy.chooseStepEnd(progress, latestTimestamp);
+        commitRows(
+                compileChanges(catalog).computeChanges(createEnvironment(source), progress, stepEnd),
+                OptionalLong.of(progress),
+                stepEnd);
+        catchUpPolicy.recordStep(stepEnd - progress, source.getChangeCount());
+    }
+
+    private void rebuildCopy(DataSource source, Catalog catalog, OptionalLong progress, long timestamp) {
+        rebuildCount.increment();
+        commitRows(compileChanges(catalog).computeRebuild(createEnvironment(source), timestamp), progress, timestamp);
+        needsRebuild = false;
+        catchUpPolicy = new CatchUpPolicy();
+    }
+
+    private Environment createEnvironment(DataSource source) {
+        return QueryEnvironments.create(source, StatementContext.EMPTY, cancellation);
     }
 
     private void commitRows(UpdateCursor additiveRows, OptionalLong progress, long timestamp) {
