@@ -9,43 +9,70 @@ import java.util.Set;
 /**
  * A condition on the {@link dev.tidemark.core.codec.KeyCodec} key of some columns. It names columns and not an index: a
  * replica uses the primary key or an index that starts with those columns if it has one, and otherwise scans.
+ *
+ * <p>It has no default method, which would make the initializations of {@link #ALL} and {@link All} wait for each other.
  */
 public sealed interface KeyCondition {
     KeyCondition ALL = new All();
 
-    record All() implements KeyCondition {}
-
-    /** The key is one of {@code keys}. */
-    record Equal(List<Integer> columns, Set<Bytes> keys) implements KeyCondition {}
-
-    /** The key is at least {@code lower} and less than {@code upper}. */
-    record Range(List<Integer> columns, Bytes lower, Bytes upper) implements KeyCondition {}
-
-    default List<Integer> getColumns() {
-        return switch (this) {
-            case All _ -> List.of();
-            case Equal equal -> equal.columns();
-            case Range range -> range.columns();
-        };
-    }
+    List<Integer> getColumns();
 
     /** Returns the same condition for rows that hold its columns at other positions. */
-    default KeyCondition withColumns(List<Integer> columns) {
-        return switch (this) {
-            case All _ -> this;
-            case Equal equal -> new Equal(columns, equal.keys());
-            case Range range -> new Range(columns, range.lower(), range.upper());
-        };
+    KeyCondition withColumns(List<Integer> newColumns);
+
+    boolean matches(Row row);
+
+    record All() implements KeyCondition {
+        @Override
+        public List<Integer> getColumns() {
+            return List.of();
+        }
+
+        @Override
+        public KeyCondition withColumns(List<Integer> newColumns) {
+            return this;
+        }
+
+        @Override
+        public boolean matches(Row row) {
+            return true;
+        }
     }
 
-    default boolean matches(Row row) {
-        return switch (this) {
-            case All _ -> true;
-            case Equal equal -> equal.keys().contains(KeyCodec.encodeColumns(row, equal.columns()));
-            case Range range -> {
-                Bytes key = KeyCodec.encodeColumns(row, range.columns());
-                yield key.compareTo(range.lower()) >= 0 && key.compareTo(range.upper()) < 0;
-            }
-        };
+    /** The key is one of {@code keys}. */
+    record Equal(List<Integer> columns, Set<Bytes> keys) implements KeyCondition {
+        @Override
+        public List<Integer> getColumns() {
+            return columns;
+        }
+
+        @Override
+        public KeyCondition withColumns(List<Integer> newColumns) {
+            return new Equal(newColumns, keys);
+        }
+
+        @Override
+        public boolean matches(Row row) {
+            return keys.contains(KeyCodec.encodeColumns(row, columns));
+        }
+    }
+
+    /** The key is at least {@code lower} and less than {@code upper}. */
+    record Range(List<Integer> columns, Bytes lower, Bytes upper) implements KeyCondition {
+        @Override
+        public List<Integer> getColumns() {
+            return columns;
+        }
+
+        @Override
+        public KeyCondition withColumns(List<Integer> newColumns) {
+            return new Range(newColumns, lower, upper);
+        }
+
+        @Override
+        public boolean matches(Row row) {
+            Bytes key = KeyCodec.encodeColumns(row, columns);
+            return key.compareTo(lower) >= 0 && key.compareTo(upper) < 0;
+        }
     }
 }

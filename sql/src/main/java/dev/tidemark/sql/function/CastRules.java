@@ -174,7 +174,7 @@ final class CastRules {
             return scalar.value();
         }
         throw ValueErrors.createInvalidArgument(
-                "cannot cast jsonb " + json.getTypeName() + " to type " + target.getSqlName());
+                "cannot cast jsonb " + Json.getTypeName(json) + " to type " + target.getSqlName());
     }
 
     private static void addStringRules() {

@@ -58,8 +58,7 @@ final class JsonFunctions {
                 (String text, Row keys) -> !testKeys(parseJson(text), keys).contains(false));
         for (String type : TYPES) {
             registry.define(
-                    "%1$s_typeof(%1$s):text".formatted(type),
-                    (String text) -> parseJson(text).getTypeName());
+                    "%1$s_typeof(%1$s):text".formatted(type), (String text) -> Json.getTypeName(parseJson(text)));
             registry.define("%1$s_array_length(%1$s):int4".formatted(type), (String text) ->
                     (long) getElements(text).size());
             defineConstructors(registry, type);

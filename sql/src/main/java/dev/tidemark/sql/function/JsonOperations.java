@@ -65,7 +65,7 @@ final class JsonOperations {
                                         .anyMatch(candidate -> containsStructure(candidate, element)));
             case Json.Scalar expected ->
                 outer instanceof Json.Scalar actual
-                        && actual.getTypeName().equals(expected.getTypeName())
+                        && Json.getTypeName(actual).equals(Json.getTypeName(expected))
                         && Values.compare(actual.value(), expected.value()) == 0;
         };
     }
@@ -169,7 +169,7 @@ final class JsonOperations {
 
     private static Row createSortRow(Json json) {
         long rank = List.of("null", "string", "number", "boolean", "array", "object")
-                .indexOf(json.getTypeName());
+                .indexOf(Json.getTypeName(json));
         return switch (json) {
             case Json.Scalar scalar -> Row.of(rank, scalar.value());
             case Json.Array array ->

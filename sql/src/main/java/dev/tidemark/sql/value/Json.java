@@ -30,9 +30,9 @@ public sealed interface Json {
         return members;
     }
 
-    /** Returns the result of {@code jsonb_typeof}. */
-    default String getTypeName() {
-        return switch (this) {
+    /** Returns the result of {@code jsonb_typeof}. As a default method it would make the initialization of {@link #NULL} cyclic. */
+    static String getTypeName(Json json) {
+        return switch (json) {
             case Mapping _ -> "object";
             case Array _ -> "array";
             case Scalar scalar ->
