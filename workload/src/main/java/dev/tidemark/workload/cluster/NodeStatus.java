@@ -13,7 +13,8 @@ public record NodeStatus(
         @Nullable Integer sqlPort,
         String dataDir,
         boolean logLeader,
-        String state) {
+        String state,
+        String detail) {
     public boolean hasRole(String role) {
         return roles.contains(role);
     }

@@ -125,9 +125,10 @@ public final class FaultRunner {
             if (!backoff.awaitNextAttempt()) {
                 violations.report(
                         "no_recovery",
-                        "expected every node to serve and writes to commit within %s, but the nodes are %s",
+                        "expected every node to serve and writes to commit within %s; the node logs have thread dumps, and these nodes do not serve: %s",
                         RECOVERY_TIMEOUT,
-                        nodes);
+                        nodes.stream().filter(node -> !node.hasState("serving")).toList());
+                cluster.dumpThreads(nodes);
                 return;
             }
         }

@@ -103,6 +103,15 @@ public final class FaultyCluster implements AutoCloseable {
                 .anyMatch(line -> line.endsWith(".segment is corrupt"));
     }
 
+    /** Makes each running node write the stacks of its platform threads to its log. */
+    void dumpThreads(List<NodeStatus> nodes) throws IOException {
+        for (NodeStatus node : nodes) {
+            if (node.pid() != null) {
+                Subprocess.runCommand("kill", "-QUIT", String.valueOf(node.pid()));
+            }
+        }
+    }
+
     void startStoppedNodes() throws IOException {
         cluster.runClusterCommand("start", "--no-wait");
     }
