@@ -84,9 +84,10 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         if (view.catalog().version() + 1 != newCatalog.version()) {
             return null;
         }
-        TransactionState state = new TransactionState(services, new TransactionOptions(null, null, false, (name, _) -> {
-            throw SqlException.createUnsupported("reading " + name + " in DDL");
-        }));
+        TransactionState state =
+                new TransactionState(services, new TransactionOptions(null, null, Long.MAX_VALUE, false, (name, _) -> {
+                    throw SqlException.createUnsupported("reading " + name + " in DDL");
+                }));
         state.setCancellation(cancellation);
         RoundResult result;
         try (Workspace workspace = new Workspace(services, state, view, false)) {

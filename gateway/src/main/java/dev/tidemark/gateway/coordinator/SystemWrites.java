@@ -36,7 +36,7 @@ public final class SystemWrites {
                 .map(statement -> new Step(statement, null, false))
                 .toList();
         try (Transaction transaction =
-                coordinator.begin(new TransactionOptions(null, null, false, (_, _) -> List.of()))) {
+                coordinator.begin(new TransactionOptions(null, null, Long.MAX_VALUE, false, (_, _) -> List.of()))) {
             CommitReport report = transaction.commit(steps, id, cancellation);
             report.results().forEach(result -> result.rows().close());
             if (report.error() != null) {

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param asOfTimestamp the snapshot to read at, or null for the latest
  * @param replicaIndex the only replica of each partition to read from, or null for any
+ * @param lastCommitTimestamp that of the session, below which no write is evaluated because it would likely conflict
  * @param singleQuery whether the transaction is known to be one query, so that its reads need not be recorded
  * @param systemRelations computes the rows of a system relation from its name and arguments
  */
 public record TransactionOptions(
         @Nullable Long asOfTimestamp,
         @Nullable Integer replicaIndex,
+        long lastCommitTimestamp,
         boolean singleQuery,
         BiFunction<String, Row, List<Row>> systemRelations) {}

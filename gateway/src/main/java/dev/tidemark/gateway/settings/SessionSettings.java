@@ -162,6 +162,10 @@ public final class SessionSettings {
         return requestId != null && requestId.isAvailable(pipelineNumber) ? requestId : null;
     }
 
+    public long getCommitTimestamp() {
+        return commitTimestamp;
+    }
+
     public void setCommitTimestamp(long timestamp) {
         commitTimestamp = timestamp;
         commitTimestampChanged = true;

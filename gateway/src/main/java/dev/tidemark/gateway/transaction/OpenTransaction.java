@@ -45,6 +45,7 @@ final class OpenTransaction {
                 .begin(new TransactionOptions(
                         asOfTimestamp,
                         resources.settings().getValues().replicaIndex(),
+                        resources.settings().getCommitTimestamp(),
                         singleQuery,
                         resources.systemRelations()));
     }

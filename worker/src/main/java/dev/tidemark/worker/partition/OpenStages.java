@@ -1,6 +1,7 @@
 package dev.tidemark.worker.partition;
 
 import dev.tidemark.commit.format.PartitionRecord;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
@@ -65,7 +66,27 @@ final class OpenStages {
         return entries;
     }
 
-    /** Makes the stage visible at {@code timestamp}, and returns whether it has chunks in this partition. */
+    /**
+     * Applies the small tables of the stage like ordinary changes at {@code timestamp}, starts to sort the rest of the others
+     * for {@link #commitStage}, and returns the number of bytes that it applied.
+     */
+    int prepareCommit(long stageId, long timestamp) {
+        int byteCount = 0;
+        Map<Integer, StagedTable> stage = stages.getOrDefault(stageId, Map.of());
+        for (Map.Entry<Integer, StagedTable> entry : stage.entrySet()) {
+            StoredTable table = tables.findWrittenTable(entry.getKey());
+            List<Bytes> chunks = entry.getValue().takeSmallChunks();
+            if (table != null && chunks != null) {
+                table.applyChunks(chunks, timestamp);
+                stage.remove(entry.getKey());
+                byteCount += chunks.stream().mapToInt(Bytes::getLength).sum();
+            }
+        }
+        captureStage(stageId);
+        return byteCount;
+    }
+
+    /** Makes the stage visible at {@code timestamp}, and returns whether that added layers to this partition. */
     boolean commitStage(long stageId, long timestamp) {
         Map<Integer, StagedTable> stage = stages.remove(stageId);
         if (stage == null) {
@@ -79,7 +100,7 @@ final class OpenStages {
             }
             batches.forEach(batch -> batch.release(tasks.directory()));
         });
-        return true;
+        return !stage.isEmpty();
     }
 
     void dropStage(long stageId) {

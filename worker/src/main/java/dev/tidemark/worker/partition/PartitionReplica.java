@@ -132,7 +132,7 @@ public final class PartitionReplica implements AutoCloseable {
         }
         for (ControlRecord record : controlRecords) {
             if (record instanceof ControlRecord.StageCommitted committed) {
-                stages.captureStage(committed.stageId());
+                checkpointer.recordAppliedBytes(stages.prepareCommit(committed.stageId(), entry.lastTimestamp()));
             }
         }
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The chunks of one stage for one table. They are sorted into delta runs as they arrive, so the commit only has to give
@@ -18,6 +19,9 @@ import java.util.concurrent.Future;
 final class StagedTable {
     /** Bounds the work that a commit waits for, while keeping the number of files small. */
     private static final int BATCH_BYTES = 256 << 10;
+
+    /** Up to this size, applying the updates to the memtables is quicker than writing, merging and deleting their files. */
+    private static final int MAX_UNSORTED_COMMIT_BYTES = 96 << 10;
 
     private final ReplicaTasks tasks;
     private final List<CompletableFuture<DeltaBatch>> batches = new ArrayList<>();
@@ -50,6 +54,17 @@ final class StagedTable {
         List<CompletableFuture<DeltaBatch>> captured = List.copyOf(batches);
         return CompletableFuture.allOf(captured.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> captured.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Removes and returns all chunks if they are small and none has been sorted, and otherwise returns null. */
+    synchronized @Nullable List<Bytes> takeSmallChunks() {
+        if (!batches.isEmpty() || pendingBytes > MAX_UNSORTED_COMMIT_BYTES) {
+            return null;
+        }
+        List<Bytes> chunks = List.copyOf(pendingChunks);
+        pendingChunks.clear();
+        pendingBytes = 0;
+        return chunks;
     }
 
     /** Stops merging, waits until all chunks are sorted and passes the ownership of the batches to the caller. */

@@ -32,13 +32,14 @@ public record EntryApplier(Consumer<Topology> topologyListener) {
         }
     }
 
-    /** Staged chunks do not count, because applying them only queues them. */
+    /** Staged chunks do not count, because applying them only queues them until their stage commits. */
     private static boolean hasManyChanges(LogEntry entry, List<ControlRecord> controlRecords) {
         long byteCount = 0;
         for (LogEntry.Section section : entry.sections()) {
             byteCount += section.data().getLength();
         }
-        return byteCount >= MIN_PARALLEL_BYTES
-                && controlRecords.stream().noneMatch(ControlRecord.ChunkAppended.class::isInstance);
+        return controlRecords.stream().anyMatch(ControlRecord.StageCommitted.class::isInstance)
+                || (byteCount >= MIN_PARALLEL_BYTES
+                        && controlRecords.stream().noneMatch(ControlRecord.ChunkAppended.class::isInstance));
     }
 }

@@ -1,7 +1,10 @@
 package dev.tidemark.worker.table;
 
 import com.google.common.base.Verify;
+import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
@@ -16,8 +19,11 @@ import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +112,7 @@ public final class StoredTable implements DeltaTarget {
     /** Applies the changes of the transaction at {@code timestamp}. Apply thread only. */
     public void applyChanges(List<RowChange> changes, long timestamp) {
         ByteWriter diffList = new ByteWriter(128);
-        for (RowChange change : changes) {
+        for (RowChange change : isAdditive() ? sumByKey(changes) : changes) {
             byte[] key = change.key().getArray();
             byte[] newValue = change.newRow() == null ? null : change.newRow().getEncoded();
             diffList.reset();
@@ -128,6 +134,56 @@ public final class StoredTable implements DeltaTarget {
             List<RowChange> fullChanges = changes.stream().map(this::padChange).toList();
             derivedKeyspaces.forEach(derived -> derived.applyChanges(fullChanges, timestamp));
         }
+    }
+
+    /** Applies the sum of the staged updates in {@code chunks} as the transaction at {@code timestamp}. Apply thread only. */
+    public void applyChunks(List<Bytes> chunks, long timestamp) {
+        Multiset<Row> updates = new Multiset<>();
+        int columnCount = definition.columns().size();
+        chunks.forEach(chunk ->
+                LogFormat.readUpdates(chunk, (row, diff) -> updates.add(resizeRow(row, columnCount), diff)));
+        int keyWidth = definition.primaryKey().size();
+        List<RowChange> additions = new ArrayList<>();
+        Map<Bytes, RowChange> changes = new TreeMap<>();
+        updates.forEach((row, diff) -> {
+            Bytes key = definition.encodePrimaryKey(row);
+            if (isAdditive()) {
+                additions.add(new RowChange(key, null, AdditiveRows.multiply(row, diff, keyWidth)));
+            } else {
+                Verify.verify(
+                        Math.abs(diff) == 1, "a staged row of table %s has multiplicity %s", definition.name(), diff);
+                changes.merge(
+                        key,
+                        diff < 0 ? new RowChange(key, row, null) : new RowChange(key, null, row),
+                        StoredTable::pairChanges);
+            }
+        });
+        applyChanges(isAdditive() ? additions : List.copyOf(changes.values()), timestamp);
+    }
+
+    /** The history has one position per key and timestamp, so repeated additions to a key must become one. */
+    private Collection<RowChange> sumByKey(List<RowChange> additions) {
+        Map<Bytes, RowChange> sums = new TreeMap<>();
+        for (RowChange addition : additions) {
+            sums.merge(addition.key(), addition, (left, right) -> {
+                Row sum = AdditiveRows.add(
+                        Objects.requireNonNull(left.newRow()),
+                        Objects.requireNonNull(right.newRow()),
+                        definition.primaryKey().size());
+                return sum == null ? null : new RowChange(left.key(), null, sum);
+            });
+        }
+        return sums.values();
+    }
+
+    private static RowChange pairChanges(RowChange first, RowChange second) {
+        RowChange retraction = first.newRow() == null ? first : second;
+        RowChange insertion = first.newRow() == null ? second : first;
+        Verify.verify(
+                retraction.newRow() == null && insertion.oldRow() == null,
+                "a stage has two rows with key %s",
+                first.key());
+        return new RowChange(first.key(), retraction.oldRow(), insertion.newRow());
     }
 
     @Override

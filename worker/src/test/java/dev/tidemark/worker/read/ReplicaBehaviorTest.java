@@ -113,10 +113,15 @@ class ReplicaBehaviorTest {
 
     @Test
     void historyOfManySmallStagesIsMergedAndKeepsItsTimestamps() {
-        long before = log.getLastTimestamp();
         int stageCount = 20;
         for (int id = stageCount - 1; id >= 0; id--) {
             log.addChunk(id, ITEMS, TestSchema.createUpdates(id, id + 1, -1));
+        }
+        applyEntry();
+        // A checkpoint sorts the open stages into runs; otherwise stages of this size would go to the memtables.
+        replica.getReplica().writeCheckpoint();
+        long before = log.getLastTimestamp();
+        for (int id = stageCount - 1; id >= 0; id--) {
             applyEntry(new ControlRecord.StageCommitted(id));
         }
         Keyspace history =
