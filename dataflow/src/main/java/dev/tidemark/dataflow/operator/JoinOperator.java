@@ -30,6 +30,8 @@ final class JoinOperator implements Operator {
     /** The number of changed right keys whose left rows are read together. */
     private static final int KEYS_PER_SLICE = 4 * Cursors.BATCH_SIZE;
 
+    private static final int MAX_OPEN_SLICES = 4;
+
     private final JoinNode node;
     private final JoinMatcher matcher;
     private final Execution execution;
@@ -74,7 +76,7 @@ final class JoinOperator implements Operator {
     public UpdateCursor advance(long afterTimestamp, long timestamp) {
         ChangeSlices slices = new ChangeSlices(right.openChanges(afterTimestamp, timestamp), afterTimestamp, timestamp);
         return Cursors.concatenate(List.of(
-                Cursors.flatten(slices::joinNextSlice, slices::close),
+                Cursors.flatten(slices::pollOutput, slices::close),
                 new ProbeQueue(left.advance(afterTimestamp, timestamp), timestamp).openOutput()));
     }
 
@@ -185,6 +187,7 @@ final class JoinOperator implements Operator {
         private final long afterTimestamp;
         private final long timestamp;
         private final Deque<Slice> slices = new ArrayDeque<>(1);
+        private final Deque<UpdateCursor> openOutputs = new ArrayDeque<>(1);
         private boolean inputEnded;
 
         ChangeSlices(UpdateCursor input, long afterTimestamp, long timestamp) {
@@ -193,8 +196,20 @@ final class JoinOperator implements Operator {
             this.timestamp = timestamp;
         }
 
+        /** Returns the output of the next slice. The left rows of later slices are read while the caller drains it. */
         @Nullable
-        UpdateCursor joinNextSlice() {
+        UpdateCursor pollOutput() {
+            while (openOutputs.size() < MAX_OPEN_SLICES) {
+                UpdateCursor output = joinNextSlice();
+                if (output == null) {
+                    break;
+                }
+                openOutputs.add(output);
+            }
+            return openOutputs.poll();
+        }
+
+        private @Nullable UpdateCursor joinNextSlice() {
             if (slices.isEmpty()) {
                 readSlices();
             }
@@ -270,6 +285,7 @@ final class JoinOperator implements Operator {
 
         void close() {
             input.close();
+            openOutputs.forEach(UpdateCursor::close);
             slices.forEach(slice -> slice.changes().close());
         }
     }
