@@ -71,11 +71,10 @@ final class CommitRound {
         while (true) {
             UpdateCursor recordedOutcomes = openRequestOutcomes();
             live.prefetch();
+            // The outcomes are read while the statements are evaluated, which saves nearly every write a round trip.
+            live.evaluate();
             RoundResult result = replayIfRecorded(recordedOutcomes);
-            if (result == null) {
-                live.evaluate();
-                result = live.isSmall() ? null : prepareLargeTransaction();
-            }
+            result = result != null || live.isSmall() ? result : prepareLargeTransaction();
             result = result == null ? attemptCommit() : result;
             if (result != null) {
                 return result;

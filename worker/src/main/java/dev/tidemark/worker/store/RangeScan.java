@@ -99,10 +99,14 @@ public final class RangeScan implements AutoCloseable {
     }
 
     private void finishLeadingTombstones() {
-        if (leadingTombstoneCount >= MIN_REPORTED_TOMBSTONES) {
-            boolean continuesPreviousPage = knownRange != null
-                    && knownRange.timestamp() == snapshot.getTimestamp()
-                    && knownRange.upperKey().equals(lowerKey);
+        boolean continuesPreviousPage = knownRange != null
+                && knownRange.timestamp() == snapshot.getTimestamp()
+                && knownRange.upperKey().equals(lowerKey);
+        // A repeated scan renews the range even on a short page. Otherwise a later page would report one that starts
+        // too late.
+        boolean renewsKnownRange = knownRange != null
+                && (continuesPreviousPage || knownRange.lowerKey().equals(lowerKey));
+        if (leadingTombstoneCount >= (renewsKnownRange ? 1 : MIN_REPORTED_TOMBSTONES)) {
             Bytes start = knownRange != null && continuesPreviousPage ? knownRange.lowerKey() : lowerKey;
             Bytes end = Bytes.wrap(isInRange() ? cursor.copyKey() : upperKey);
             listener.accept(new DeletedRange(start, end, snapshot.getTimestamp()));
