@@ -36,3 +36,16 @@ A summary of a staged commit's keys was planned. Instead the commit raises the t
 ## Bugs that the simulation found
 
 - **Seed 22, first run.** A batch inserted a key, and a later statement of it was large enough to be staged. Staging switched the key check from a probe to the workers' validation of the whole stage. A concurrent insertion of that key then reached the later statement during catch-up, which saw two rows with one key. Validation of the sum could also have passed, had the later statement deleted both. Now every insertion that precedes a reading statement is probed, staged or not.
+
+## One winner per round, against folding
+
+The commit `9ba42f6` makes the sequencer refuse any request after whose timestamp another transaction has committed; the next commit reverts it. `workload run micro --rows 100000`, three nodes, 4 s of warm-up and 4 s of measurement, one run each on a machine that was busy with other work. The single-session rows show the noise, which is a factor of 2.
+
+| Point UPDATE | Sessions | One winner per round | p99 | Folding | p99 |
+|---|---|---|---|---|---|
+| Uniform keys | 1 | 437/s | 6.6 ms | 283/s | 6.5 ms |
+| Uniform keys | 64 | 458/s | 4,882 ms | 6,085/s | 27 ms |
+| One hot row | 1 | 277/s | 7.4 ms | 573/s | 3.8 ms |
+| One hot row | 64 | 528/s | 1,368 ms | 15,083/s | 9.3 ms |
+
+The literal protocol stays at one commit per round trip however many sessions there are, and some sessions starve for seconds. Folding commits every waiting session in each round.

@@ -22,10 +22,8 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.Dataflow;
-import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,14 +79,6 @@ final class Folder {
     Result fold(CommitRequest request, ClusterState state, long timestamp) {
         Catalog catalog = state.catalog();
         try {
-            // The literal protocol: any transaction since the read timestamp makes the compare-and-append fail.
-            if (!tail.select(
-                            ReadSpec.of(SystemTables.OUTCOMES.id(), KeyCondition.ALL),
-                            SystemTables.OUTCOMES,
-                            request.readTimestamp())
-                    .isEmpty()) {
-                return null;
-            }
             if (hasConflict(request.reads().validated(), request, catalog)) {
                 return null;
             }

@@ -32,7 +32,7 @@ final class CommitRound {
 
     private static final long MIN_RESERVATION_MICROS = 20_000;
     private static final int MAX_RESERVATION_COUNT = 24;
-    private static final int MAX_MISMATCH_COUNT = 1_000_000;
+    private static final int MAX_MISMATCH_COUNT = 1_000;
 
     private final Services services;
     private final TransactionState state;
