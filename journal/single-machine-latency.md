@@ -1,0 +1,26 @@
+# Correction latency on one machine
+
+All figures are from `freight` at scale 1 on nine nodes and 32 vCPUs. Other jobs used 3 to 10 of those vCPUs, and each change was run once, so the figures show a direction and not a size. `journal/baseline.md` has the alternating runs.
+
+## Roofline
+
+A correction needs one round trip to a worker (0.1 ms), one to the sequencer (0.1 ms) and one replication with `fdatasync` (0.1 + 0.4 ms): about 0.8 ms. A lone correction took 2.3 ms. Under load the median was 7 ms.
+
+The scheduler's statistics explain the gap. A correction passes through about 20 thread wake-ups: the client's socket, the session, the RPC loops of three processes, the sequencer, and JRaft's three queues. On this virtual machine a woken thread ran for 45 to 100 µs, much of it in the system call that wakes the next one, and waited 50 to 150 µs for a processor. The cluster and the generator used about 19 vCPUs at 12,600 requests/s. Evaluating and folding a statement costs a few microseconds, so the remaining work is in hand-offs and not in the SQL.
+
+## Changes
+
+| Problem, and how it showed | Change | Effect by itself |
+|---|---|---|
+| `Tail` was a hash map of objects. It took 27% of the leader's CPU during the load, and the collector, which had to move the tail's objects, 23% more. When the cluster fell behind, scans of the tail grew, and it stayed 11 s behind | A ring of primitive arrays whose links point backward and are never removed | The collector fell to 2% of the leader's CPU, the sequencer from 40% to 15%. The run recovered from a cold start; steady p50 about 18 ms |
+| Each expiry DELETE is just large enough to be staged. It cost files, `fsync`s and an unmapping handshake on every partition, and the apply thread waited for them | Workers apply a stage of up to 96 KB per partition to their memtables | Steady p50 from 10 to 7 ms, and from 3.0 to 2.3 vCPUs per worker, measured together with pre-touched heaps and without a lagging view |
+| A write read at the newest timestamp, so it waited whenever a worker was applying a large entry | Under load a write reads at a timestamp that is 8 to 16 ms old, and the sequencer folds the difference | No change in the median; folds rose from 13% to 18% of transactions. Any gain in p99 was below the noise |
+| A write with a request id probed its outcome before it read its row | Both reads overlap | One round trip less; not measured separately |
+| Scans by the expiry took 10% of a worker's CPU in tombstones. A first page that ended early did not renew the known deleted range, so the next scan could not use it | Short pages renew the range | See below |
+
+The model test of the workers failed on the second change. Repeated additions to one key at one timestamp had taken two positions in the change history. The defect was older, and small transactions of a view could have reached it too; additions are now summed per key.
+
+## What did not work
+
+- **Generational Shenandoah with huge pages**, to get compressed references and fewer TLB misses: 3.6 vCPUs per worker instead of 2.4, and a median of 30 to 90 ms. ZGC stays.
+- **A cold start** takes 25 to 35 s at full load, during which nine JVMs compile the same code and latency is 50 ms to 1 s. The ahead-of-time cache of JDK 25 was not tried.
