@@ -50,10 +50,13 @@ The differential test was the cheapest source of truth; most of these were wrong
 | A difference in the 1,114th digit of a power is PostgreSQL's error | Python's `decimal` agreed with PostgreSQL. The library's stored ln(10) is wrong after 1,072 digits, and is no longer used. |
 | A CSV field `\.` is always quoted | Only in a table of one column. |
 
-## Known gap: `jsonb` keys
+## `jsonb` keys
 
-A `jsonb` value is its canonical text, which keeps `1.0` and `1` apart. Comparisons and sorting go through a sort key that
-equates them; grouping and unique keys do not. Closing the gap needs a value class of its own in the row and key codecs.
+A `jsonb` value was first its canonical text, with a sort key that the binder wrapped around each comparison and ORDER BY.
+Grouping, unique keys and arrays compared the text, so `1.0` and `1` were equal under `=` but formed two groups, and a
+comparison could use no index. Wrapping the remaining uses would have needed a hidden column per key. Stripping trailing
+zeros on input would have changed what clients read back. The value now has a class of its own, like an interval: the row
+codec stores its text, and the key codec its sort key. The binder has no special case left.
 
 ## Driver queries
 

@@ -35,7 +35,7 @@ public enum TypeKind {
     INTERVAL("interval", 1186, 1187),
     /** {@link Bytes}. */
     BYTEA("bytea", 17, 1001),
-    /** {@link String} holding the canonical text. */
+    /** {@link Jsonb}. */
     JSONB("jsonb", 3802, 3807),
     /** {@link Row}; internal to plans. */
     RECORD("record", 2249, 2287),

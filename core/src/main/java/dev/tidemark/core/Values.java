@@ -21,6 +21,7 @@ public final class Values {
             case Double value -> Double.compare(value + 0.0, (Double) right + 0.0);
             case BigDecimal value -> value.compareTo((BigDecimal) right);
             case Bytes value -> value.compareTo((Bytes) right);
+            case Jsonb value -> value.getSortKey().compareTo(((Jsonb) right).getSortKey());
             case Row value -> Arrays.compare(value.getValues(), ((Row) right).getValues(), Values::compare);
             default -> KeyCodec.encode(left).compareTo(KeyCodec.encode(right));
         };

@@ -2,6 +2,7 @@ package dev.tidemark.core.codec;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Interval;
+import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Row;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -21,6 +22,7 @@ public final class ValueCodec {
     private static final int UUID_TAG = 8;
     private static final int INTERVAL = 9;
     private static final int ROW = 10;
+    private static final int JSONB = 11;
 
     private ValueCodec() {}
 
@@ -82,6 +84,10 @@ public final class ValueCodec {
                 writer.writeByte(ROW);
                 writer.writeBytes(row.getEncoded());
             }
+            case Jsonb jsonb -> {
+                writer.writeByte(JSONB);
+                writer.writeString(jsonb.getText());
+            }
             default -> throw new IllegalArgumentException(value.getClass() + " does not represent a SQL value");
         }
     }
@@ -102,6 +108,7 @@ public final class ValueCodec {
             case BYTES -> Bytes.wrap(reader.readBytes());
             case UUID_TAG -> new UUID(reader.readFixedLong(), reader.readFixedLong());
             case INTERVAL -> new Interval((int) reader.readSigned(), (int) reader.readSigned(), reader.readSigned());
+            case JSONB -> new Jsonb(reader.readString());
             case ROW -> Row.wrapEncoded(reader.readBytes());
             default -> throw new IllegalArgumentException("unknown value tag " + tag);
         };

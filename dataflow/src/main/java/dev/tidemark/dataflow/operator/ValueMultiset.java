@@ -2,6 +2,7 @@ package dev.tidemark.dataflow.operator;
 
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.dataflow.source.RowOrder;
@@ -89,6 +90,7 @@ final class ValueMultiset {
     private static long estimateBytes(Object value) {
         return switch (value) {
             case String text -> ENTRY_BYTES + text.length();
+            case Jsonb jsonb -> ENTRY_BYTES + 3L * jsonb.getText().length();
             case Bytes bytes -> ENTRY_BYTES + bytes.getLength();
             case Row row -> Execution.estimateBytes(row);
             default -> ENTRY_BYTES;

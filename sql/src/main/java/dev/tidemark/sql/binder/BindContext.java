@@ -13,7 +13,6 @@ import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.logical.Decorrelator;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Relations;
-import dev.tidemark.sql.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -99,15 +98,6 @@ public final class BindContext {
         return expression instanceof Parameter parameter && parameter.type().equals(SqlType.UNKNOWN)
                 ? createParameter(parameter.index())
                 : expression;
-    }
-
-    /** Returns {@code order} with keys whose stored representation sorts as their type does. */
-    List<AggregateCall.Ordering> toSortKeys(List<AggregateCall.Ordering> order) {
-        return Relations.mapOrder(
-                order,
-                key -> key.type().equals(SqlType.JSONB)
-                        ? functions.resolveFunction("$jsonb_sort_key", List.of(key))
-                        : key);
     }
 
     /** Converts {@code expressions} to their common type. {@code construct}, such as CASE, is for the error. */

@@ -149,8 +149,8 @@ final class CallBinder {
         } else if (order.isEmpty() && !call.distinct()) {
             order = grouping.getInputOrder();
         }
-        return grouping.addAggregate(new AggregateCall(
-                resolved.function(), resolved.arguments(), call.distinct(), filter, type, context.toSortKeys(order)));
+        return grouping.addAggregate(
+                new AggregateCall(resolved.function(), resolved.arguments(), call.distinct(), filter, type, order));
     }
 
     private Grouping findGrouping(List<Expression> operands) {

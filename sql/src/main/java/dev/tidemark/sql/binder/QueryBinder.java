@@ -105,7 +105,7 @@ final class QueryBinder {
                         projection.relation(),
                         body.names(),
                         outputs,
-                        context.toSortKeys(new SelectList(body.names(), outputs).bindOrder(query.order(), binder))),
+                        new SelectList(body.names(), outputs).bindOrder(query.order(), binder)),
                 query,
                 scope);
     }

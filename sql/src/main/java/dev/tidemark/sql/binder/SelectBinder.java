@@ -78,7 +78,6 @@ final class SelectBinder {
         } else if (!distinctKeys.isEmpty()) {
             applyDistinctOn();
         }
-        order = context.toSortKeys(order);
         BoundQuery limited = limiter.apply(new BoundQuery(relation, list.names(), outputs, order));
         return new BoundQuery(deferred.attachColumns(limited.relation(), outputs), list.names(), outputs, order);
     }
@@ -132,7 +131,7 @@ final class SelectBinder {
         List<Column> selected = Relations.getOutputs(groups.relation()).stream()
                 .filter(column -> readIds.get(column.index()))
                 .toList();
-        relation = Relations.keepFirstRow(
-                groups.relation(), groups.columns(), Repeatability.breakTies(context.toSortKeys(order), selected));
+        relation =
+                Relations.keepFirstRow(groups.relation(), groups.columns(), Repeatability.breakTies(order, selected));
     }
 }

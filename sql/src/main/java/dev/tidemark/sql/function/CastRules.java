@@ -6,6 +6,7 @@ import static dev.tidemark.sql.function.CastContext.IMPLICIT;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Interval;
+import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
@@ -53,7 +54,7 @@ final class CastRules {
         addDateTimeRules();
         addRule(TypeKind.BOOLEAN, TypeKind.INT4, EXPLICIT, (value, _) -> (Boolean) value ? 1L : 0L);
         addRule(TypeKind.INT4, TypeKind.BOOLEAN, EXPLICIT, (value, _) -> (Long) value != 0);
-        addRule(TypeKind.JSONB, TypeKind.JSON, ASSIGNMENT, IDENTITY);
+        addRule(TypeKind.JSONB, TypeKind.JSON, ASSIGNMENT, (value, _) -> ((Jsonb) value).getText());
         addRule(TypeKind.JSON, TypeKind.JSONB, ASSIGNMENT, createParser(TypeKind.JSONB));
         addRule(
                 TypeKind.JSONB,
@@ -168,7 +169,7 @@ final class CastRules {
     }
 
     private static @Nullable Object extractScalar(Object jsonb, Class<?> expectedClass, TypeKind target) {
-        Json json = JsonText.parseJson((String) jsonb);
+        Json json = JsonText.parseValue(jsonb);
         if (json instanceof Json.Scalar scalar
                 && (scalar.value() == null || expectedClass.isInstance(scalar.value()))) {
             return scalar.value();

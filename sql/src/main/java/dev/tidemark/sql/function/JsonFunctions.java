@@ -1,8 +1,10 @@
 package dev.tidemark.sql.function;
 
-import static dev.tidemark.sql.value.JsonText.formatJson;
+import static dev.tidemark.sql.value.JsonText.createJsonb;
 import static dev.tidemark.sql.value.JsonText.parseJson;
+import static dev.tidemark.sql.value.JsonText.parseValue;
 
+import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
@@ -37,39 +39,35 @@ final class JsonFunctions {
         defineAccessors(registry, "#>", "_text", JsonOperations::getDescendant);
         registry.defineVariadic(
                 "jsonb_extract_path(jsonb,text...):jsonb",
-                arguments -> extractPath(arguments) instanceof Json json ? formatJson(json) : null);
+                arguments -> extractPath(arguments) instanceof Json json ? createJsonb(json) : null);
         registry.defineVariadic(
                 "jsonb_extract_path_text(jsonb,text...):text",
                 arguments -> extractPath(arguments) instanceof Json json ? JsonText.formatUnquoted(json) : null);
         registry.define(
                 "@>(jsonb,jsonb):bool",
-                (String outer, String inner) -> JsonOperations.containsValue(parseJson(outer), parseJson(inner)));
+                (Jsonb outer, Jsonb inner) -> JsonOperations.containsValue(parseValue(outer), parseValue(inner)));
         registry.define(
                 "<@(jsonb,jsonb):bool",
-                (String inner, String outer) -> JsonOperations.containsValue(parseJson(outer), parseJson(inner)));
+                (Jsonb inner, Jsonb outer) -> JsonOperations.containsValue(parseValue(outer), parseValue(inner)));
         registry.define(
                 "? jsonb_exists(jsonb,text):bool",
-                (String text, String key) -> JsonOperations.containsKey(parseJson(text), key));
+                (Jsonb document, String key) -> JsonOperations.containsKey(parseValue(document), key));
         registry.define(
                 "?| jsonb_exists_any(jsonb,_text):bool",
-                (String text, Row keys) -> testKeys(parseJson(text), keys).contains(true));
+                (Jsonb document, Row keys) ->
+                        testKeys(parseValue(document), keys).contains(true));
         registry.define(
                 "?& jsonb_exists_all(jsonb,_text):bool",
-                (String text, Row keys) -> !testKeys(parseJson(text), keys).contains(false));
+                (Jsonb document, Row keys) ->
+                        !testKeys(parseValue(document), keys).contains(false));
         for (String type : TYPES) {
             registry.define(
-                    "%1$s_typeof(%1$s):text".formatted(type), (String text) -> Json.getTypeName(parseJson(text)));
-            registry.define("%1$s_array_length(%1$s):int4".formatted(type), (String text) ->
-                    (long) getElements(text).size());
+                    "%1$s_typeof(%1$s):text".formatted(type),
+                    (Object document) -> Json.getTypeName(parseValue(document)));
+            registry.define("%1$s_array_length(%1$s):int4".formatted(type), (Object document) ->
+                    (long) getElements(document).size());
             defineConstructors(registry, type);
         }
-        registry.define("$jsonb_sort_key(jsonb):bytea", (String text) -> JsonOperations.createSortKey(parseJson(text)));
-        registry.define(
-                "$jsonb_sort_key(_jsonb):_bytea",
-                (Row array) -> Row.of(Arrays.stream(array.getValues())
-                        .map(element ->
-                                element instanceof String text ? JsonOperations.createSortKey(parseJson(text)) : null)
-                        .toArray()));
         defineModifiers(registry);
     }
 
@@ -79,11 +77,12 @@ final class JsonFunctions {
         for (String type : TYPES) {
             registry.define(
                     name + "(" + type + "," + keyType + "):" + type,
-                    (String text, K key) ->
-                            accessor.apply(parseJson(text), key) instanceof Json json ? formatJson(json) : null);
+                    (Object document, K key) -> accessor.apply(parseValue(document), key) instanceof Json json
+                            ? createValue(json, type)
+                            : null);
             registry.define(
                     name + ">(" + type + "," + keyType + "):text",
-                    (String text, K key) -> accessor.apply(parseJson(text), key) instanceof Json json
+                    (Object document, K key) -> accessor.apply(parseValue(document), key) instanceof Json json
                             ? JsonText.formatUnquoted(json)
                             : null);
         }
@@ -92,62 +91,68 @@ final class JsonFunctions {
     private static void defineModifiers(FunctionRegistry registry) {
         registry.define(
                 "||(jsonb,jsonb):jsonb",
-                (String left, String right) ->
-                        formatJson(JsonOperations.concatenate(parseJson(left), parseJson(right))));
+                (Jsonb left, Jsonb right) ->
+                        createJsonb(JsonOperations.concatenate(parseValue(left), parseValue(right))));
         registry.define(
                 "-(jsonb,text):jsonb",
-                (String text, String key) -> formatJson(JsonOperations.removeKeys(parseJson(text), List.of(key))));
+                (Jsonb document, String key) ->
+                        createJsonb(JsonOperations.removeKeys(parseValue(document), List.of(key))));
         registry.define(
                 "-(jsonb,_text):jsonb",
-                (String text, Row keys) ->
-                        formatJson(JsonOperations.removeKeys(parseJson(text), Arrays.asList(keys.getValues()))));
+                (Jsonb document, Row keys) ->
+                        createJsonb(JsonOperations.removeKeys(parseValue(document), Arrays.asList(keys.getValues()))));
         registry.define(
                 "-(jsonb,int4):jsonb",
-                (String text, Long index) -> formatJson(JsonOperations.updatePath(
-                        new Json.Array(getElements(text)), Row.of(index.toString()), null, false)));
+                (Jsonb document, Long index) -> createJsonb(JsonOperations.updatePath(
+                        new Json.Array(getElements(document)), Row.of(index.toString()), null, false)));
         registry.define(
                 "#-(jsonb,_text):jsonb",
-                (String text, Row path) -> formatJson(JsonOperations.updatePath(parseJson(text), path, null, false)));
+                (Jsonb document, Row path) ->
+                        createJsonb(JsonOperations.updatePath(parseValue(document), path, null, false)));
         registry.defineWithOptional(
                 "jsonb_set(jsonb,_text,jsonb%s):jsonb",
                 List.of("bool"),
-                arguments -> formatJson(JsonOperations.updatePath(
-                        parseJson(arguments.getText(0)),
+                arguments -> createJsonb(JsonOperations.updatePath(
+                        parseValue(arguments.getValue(0)),
                         arguments.getValue(1),
-                        parseJson(arguments.getText(2)),
+                        parseValue(arguments.getValue(2)),
                         arguments.getOrDefault(3, true))));
         registry.define("$jsonb_merge(_jsonb):jsonb", (Row objects) -> {
             Map<String, Json> members = Json.createMembers(Map.of());
-            Arrays.stream(objects.getValues()).forEach(object -> members.putAll(getMembers(String.valueOf(object))));
-            return formatJson(new Json.Mapping(members));
+            Arrays.stream(objects.getValues())
+                    .forEach(object -> members.putAll(getMembers(Objects.requireNonNull(object))));
+            return createJsonb(new Json.Mapping(members));
         });
         registry.define(
                 "jsonb_strip_nulls(jsonb):jsonb",
-                (String text) -> formatJson(JsonOperations.stripNulls(parseJson(text))));
+                (Object document) -> createJsonb(JsonOperations.stripNulls(parseValue(document))));
     }
 
     private static void defineConstructors(FunctionRegistry registry, String type) {
         registry.defineVariadic(
-                "to_" + type + "(any,$zone):" + type, arguments -> formatJson(convertArgument(arguments, 0)));
-        registry.defineConstant(type + "_build_array():" + type, "[]");
-        registry.defineConstant(type + "_build_object():" + type, "{}");
+                "to_" + type + "(any,$zone):" + type, arguments -> createValue(convertArgument(arguments, 0), type));
+        registry.defineConstant(type + "_build_array():" + type, createValue(new Json.Array(List.of()), type));
+        registry.defineConstant(type + "_build_object():" + type, createValue(new Json.Mapping(Map.of()), type));
         registry.defineNullable(
                 type + "_build_array(any...,$zone):" + type,
-                arguments -> formatJson(new Json.Array(IntStream.range(0, arguments.getCount() - 1)
-                        .mapToObj(index -> convertArgument(arguments, index))
-                        .toList())));
-        registry.defineNullable(type + "_build_object(any...,$zone):" + type, JsonFunctions::buildObject);
+                arguments -> createValue(
+                        new Json.Array(IntStream.range(0, arguments.getCount() - 1)
+                                .mapToObj(index -> convertArgument(arguments, index))
+                                .toList()),
+                        type));
+        registry.defineNullable(
+                type + "_build_object(any...,$zone):" + type, arguments -> createValue(buildObject(arguments), type));
     }
 
-    static List<Json> getElements(String text) {
-        if (parseJson(text) instanceof Json.Array array) {
+    static List<Json> getElements(Object document) {
+        if (parseValue(document) instanceof Json.Array array) {
             return array.elements();
         }
         throw ValueErrors.createInvalidArgument("the jsonb value is not an array");
     }
 
-    static Map<String, Json> getMembers(String text) {
-        if (parseJson(text) instanceof Json.Mapping mapping) {
+    static Map<String, Json> getMembers(Object document) {
+        if (parseValue(document) instanceof Json.Mapping mapping) {
             return mapping.members();
         }
         throw ValueErrors.createInvalidArgument("the jsonb value is not an object");
@@ -162,13 +167,13 @@ final class JsonFunctions {
 
     private static @Nullable Json extractPath(Arguments arguments) {
         return JsonOperations.getDescendant(
-                parseJson(arguments.getText(0)),
+                parseValue(arguments.getValue(0)),
                 Row.of(IntStream.range(1, arguments.getCount())
                         .mapToObj(arguments::getText)
                         .toArray()));
     }
 
-    private static String buildObject(Arguments arguments) {
+    private static Json buildObject(Arguments arguments) {
         int count = arguments.getCount() - 1;
         if (count % 2 != 0) {
             throw ValueErrors.createInvalidArgument("argument list must have even number of elements");
@@ -182,7 +187,12 @@ final class JsonFunctions {
             }
             members.put(key, convertArgument(arguments, index + 1));
         }
-        return formatJson(new Json.Mapping(members));
+        return new Json.Mapping(members);
+    }
+
+    /** Returns {@code json} as a value of {@code type}, one of {@link #TYPES}. */
+    private static Object createValue(Json json, String type) {
+        return type.equals("jsonb") ? createJsonb(json) : JsonText.formatJson(json);
     }
 
     private static Json convertArgument(Arguments arguments, int index) {

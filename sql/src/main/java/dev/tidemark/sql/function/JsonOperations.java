@@ -1,12 +1,10 @@
 package dev.tidemark.sql.function;
 
 import com.google.common.primitives.Ints;
-import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Values;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.sql.value.Json;
 import dev.tidemark.sql.value.ValueErrors;
 import java.util.ArrayList;
@@ -157,35 +155,6 @@ final class JsonOperations {
                         .map(JsonOperations::stripNulls)
                         .toList());
             case Json.Scalar _ -> json;
-        };
-    }
-
-    /** Returns bytes that order as {@code jsonb} values do. The stored text does not, and it distinguishes 1.0 from 1. */
-    static Bytes createSortKey(Json json) {
-        boolean isEmptyArray =
-                json instanceof Json.Array array && array.elements().isEmpty();
-        return isEmptyArray ? Bytes.EMPTY : KeyCodec.encodeRow(createSortRow(json));
-    }
-
-    private static Row createSortRow(Json json) {
-        long rank = List.of("null", "string", "number", "boolean", "array", "object")
-                .indexOf(Json.getTypeName(json));
-        return switch (json) {
-            case Json.Scalar scalar -> Row.of(rank, scalar.value());
-            case Json.Array array ->
-                Row.of(
-                        rank,
-                        (long) array.elements().size(),
-                        Row.of(array.elements().stream()
-                                .map(JsonOperations::createSortRow)
-                                .toArray()));
-            case Json.Mapping mapping ->
-                Row.of(
-                        rank,
-                        (long) mapping.members().size(),
-                        Row.of(mapping.members().entrySet().stream()
-                                .map(member -> Row.of(member.getKey(), createSortRow(member.getValue())))
-                                .toArray()));
         };
     }
 

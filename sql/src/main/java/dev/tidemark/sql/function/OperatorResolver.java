@@ -102,14 +102,7 @@ public final class OperatorResolver {
         SqlType type = getComparisonType(operator, left.type(), right.type());
         Expression leftOperand = coerceForComparison(left, type);
         Expression rightOperand = coerceForComparison(right, type);
-        if (type.equals(SqlType.JSONB)) {
-            return new Expression.Comparison(operator, createJsonKey(leftOperand), createJsonKey(rightOperand));
-        }
         return TemporalBounds.addBounds(new Expression.Comparison(operator, leftOperand, rightOperand), left, right);
-    }
-
-    private Expression createJsonKey(Expression operand) {
-        return functions.resolveFunction("$jsonb_sort_key", List.of(operand));
     }
 
     Expression resolveQuantified(String name, Expression left, Expression array, boolean isAll) {
@@ -130,14 +123,8 @@ public final class OperatorResolver {
         }
         SqlType type = getComparisonType(
                 operator, left.type(), isUntyped ? SqlType.UNKNOWN : Casts.getElementType(array.type()));
-        return createAnyComparison(
+        return new Expression.AnyComparison(
                 operator, coerceForComparison(left, type), coerceForComparison(array, type.toArrayType()));
-    }
-
-    private Expression createAnyComparison(ComparisonOperator operator, Expression left, Expression array) {
-        return left.type().equals(SqlType.JSONB)
-                ? new Expression.AnyComparison(operator, createJsonKey(left), createJsonKey(array))
-                : new Expression.AnyComparison(operator, left, array);
     }
 
     Expression resolveInList(Expression left, List<Expression> elements) {
@@ -158,7 +145,7 @@ public final class OperatorResolver {
                 .map(element -> functions.coerceOperand(functions.coerceOperand(element, elementType), type))
                 .toList();
         Expression array = new Expression.Tuple(values, type.toArrayType());
-        return createAnyComparison(
+        return new Expression.AnyComparison(
                 ComparisonOperator.EQUAL,
                 coerceForComparison(left, type),
                 values.stream().allMatch(Expression.Constant.class::isInstance)

@@ -78,7 +78,7 @@ public final class SetFunctions {
         define(
                 "jsonb_array_elements(jsonb):value jsonb",
                 arguments -> JsonFunctions.getElements(getValue(arguments, 0)).stream()
-                        .map(element -> Row.of(JsonText.formatJson(element))));
+                        .map(element -> Row.of(JsonText.createJsonb(element))));
         define(
                 "jsonb_array_elements_text(jsonb):value text",
                 arguments -> JsonFunctions.getElements(getValue(arguments, 0)).stream()
@@ -90,7 +90,7 @@ public final class SetFunctions {
         define(
                 "jsonb_each(jsonb):key text,value jsonb",
                 arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).entrySet().stream()
-                        .map(member -> Row.of(member.getKey(), JsonText.formatJson(member.getValue()))));
+                        .map(member -> Row.of(member.getKey(), JsonText.createJsonb(member.getValue()))));
         define(
                 "jsonb_each_text(jsonb):key text,value text",
                 arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).entrySet().stream()

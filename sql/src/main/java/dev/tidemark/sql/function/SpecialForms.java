@@ -87,11 +87,8 @@ final class SpecialForms {
     private static Expression resolveNullIf(Functions functions, Expression value, Expression excluded) {
         Expression.Comparison test =
                 (Expression.Comparison) functions.resolveComparison(ComparisonOperator.NOT_DISTINCT, value, excluded);
-        SqlType commonType = Functions.findCommonType("NULLIF", List.of(value.type(), excluded.type()));
         boolean keepsType = TypeCategory.getCategory(value.type()) == TypeCategory.DATE_TIME;
-        Expression result = keepsType
-                ? value
-                : commonType.equals(SqlType.JSONB) ? functions.coerceOperand(value, commonType) : test.left();
+        Expression result = keepsType ? value : test.left();
         // Passing the operands once keeps the size of nested calls linear.
         if (result == test.left()) {
             return new Expression.Call(SystemFunctions.NULL_IF, List.of(test.left(), test.right()), result.type());

@@ -191,7 +191,7 @@ final class BinaryFormats {
                         .array();
             }
             case BYTEA -> ((Bytes) value).getArray();
-            case JSONB -> ((char) JSONB_VERSION + (String) value).getBytes(StandardCharsets.UTF_8);
+            case JSONB -> ((char) JSONB_VERSION + value.toString()).getBytes(StandardCharsets.UTF_8);
             case CHAR -> Arrays.copyOf(((String) value).getBytes(StandardCharsets.UTF_8), 1);
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> Ints.toByteArray((int) ((Row) value).getLong(0));
             case INT2VECTOR -> formatArray((Row) value, SqlType.INT2, 0);

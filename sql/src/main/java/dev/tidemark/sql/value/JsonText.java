@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -55,6 +56,11 @@ public final class JsonText {
         }
     }
 
+    /** Parses {@code value}, which is of type {@code jsonb} or {@code json}. */
+    public static Json parseValue(Object value) {
+        return parseJson(value instanceof Jsonb jsonb ? jsonb.getText() : (String) value);
+    }
+
     private static Json readValue(JsonParser parser) throws IOException {
         return switch (parser.currentToken()) {
             case START_OBJECT -> {
@@ -100,6 +106,10 @@ public final class JsonText {
         return SqlError.of(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
                 .withDetail(detail)
                 .toException();
+    }
+
+    public static Jsonb createJsonb(Json json) {
+        return new Jsonb(formatJson(json));
     }
 
     public static String formatJson(Json json) {

@@ -81,7 +81,7 @@ public final class ValueFormats {
             case TIME -> Long.valueOf(DateTimeParser.parseText(text, kind, zone));
             case INTERVAL -> IntervalParser.parseText(text);
             case BYTEA -> ByteStrings.parseText(text);
-            case JSONB -> JsonText.formatJson(JsonText.parseJson(text));
+            case JSONB -> JsonText.createJsonb(JsonText.parseJson(text));
             case JSON -> {
                 JsonText.parseJson(text);
                 yield text;

@@ -61,7 +61,7 @@ public record AggregateLayout(int groupWidth, List<Expression> keys, List<Expres
     public static boolean hasAmbiguousValues(SqlType type) {
         return switch (type.kind()) {
             case NUMERIC -> type.precision() < 0;
-            case FLOAT4, FLOAT8, INTERVAL, RECORD -> true;
+            case FLOAT4, FLOAT8, INTERVAL, JSONB, RECORD -> true;
             default -> false;
         };
     }
