@@ -59,3 +59,7 @@ As additive rows, they need one row per distinct value, and a read passes over a
 depot. They are stored as an index on the group and the value instead, and read as each group's first row. On 3 million rows one
 depot takes 4 ms and all 500 take 274 ms, which is one request per group. A per-key limit in the worker protocol would make that
 one request.
+
+## A read at timestamp 0
+
+A query of a view once failed with "snapshot too old" on a stalled machine. History holds were the suspect, but the stall only made the cluster older than its 60 s of history. A filter that contradicts a constant group key reduces a fragment's definition to no rows. The plan then seemed to read no table and was evaluated at timestamp 0, although it still read the stored copy. A view scan now always counts as a read, and constant subplans run at a timestamp that workers refuse from the start, so that a test on a new cluster notices.

@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows that do not depend on any stored table, and therefore never change. */
 record ConstantNode(Function<Execution, UpdateCursor> opener) implements Node {
+    /** Workers refuse a read at this timestamp, whereas one at 0 would return an empty table until history is discarded. */
+    private static final long NO_TIMESTAMP = -1;
+
     /** Runs {@code subtree}, which reads no table, without the state that advancing needs. */
     static ConstantNode wrap(Node subtree) {
         return new ConstantNode(
                 execution -> subtree.start(execution.isLive() ? execution.createChild(false) : execution)
-                        .load(null, 0));
+                        .load(null, NO_TIMESTAMP));
     }
 
     static ConstantNode compileValues(Plan.Values plan) {

@@ -39,9 +39,12 @@ public final class Plans {
         getInputs(plan).forEach(input -> visitNodes(input, visitor));
     }
 
-    /** Returns whether the rows of {@code plan} depend on any stored table. */
+    /**
+     * Returns whether evaluating {@code plan} may read a stored table. A view scan reads its stored copy even if its filter
+     * has reduced its definition to no rows.
+     */
     public static boolean readsTables(Plan plan) {
-        return containsNode(plan, Plan.Scan.class::isInstance);
+        return containsNode(plan, node -> node instanceof Plan.Scan || node instanceof Plan.ViewScan);
     }
 
     /** Returns the input column such that selecting on it is the same as selecting on the output {@code column}, or -1. */

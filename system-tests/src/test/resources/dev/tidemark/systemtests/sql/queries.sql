@@ -179,3 +179,19 @@ SELECT count(*) FROM visits WHERE day >= '2027-03-14 05:00+00'::timestamptz AND 
 SELECT count(*) FROM visits WHERE at < 'infinity'::timestamptz AND at > '-infinity'::timestamptz
 SELECT count(*) FROM a WHERE 1 = 2 OR id = 4
 SELECT count(*) FROM a WHERE id = 4 OR 1 = 1
+CREATE TABLE documents (id int, doc jsonb)
+INSERT INTO documents VALUES (1, '1.0'), (2, '1'), (3, '{"a": [2.50]}'), (4, '{"a": [2.5]}'), (5, '"1"'), (6, '10'), (7, '9'), (8, '[]'), (9, 'null')
+SELECT min(id), count(*) FROM documents GROUP BY doc
+SELECT count(DISTINCT doc), count(DISTINCT ARRAY[doc]) FROM documents
+SELECT count(*) FROM (SELECT doc FROM documents WHERE id % 2 = 0 INTERSECT SELECT doc FROM documents WHERE id % 2 = 1) s
+SELECT l.id, r.id FROM documents l FULL JOIN documents r USING (doc)
+SELECT array_agg(id ORDER BY ARRAY[doc], id), jsonb_agg(doc ORDER BY doc, id) FROM documents
+SELECT id, nullif(doc, '1'), greatest(doc, '9.5') FROM documents
+CREATE UNIQUE INDEX ON documents (doc)
+CREATE TABLE labels (doc jsonb PRIMARY KEY)
+INSERT INTO labels VALUES ('{"a": 1.0}'), ('10'), ('9')
+INSERT INTO labels VALUES ('{"a": 1}')
+SELECT * FROM labels WHERE doc = '{"a": 1.00}' OR doc < '9.5'
+CREATE TABLE empty_rows (x int)
+CREATE MATERIALIZED VIEW constant_keys AS SELECT one, x, count(*) FROM (SELECT 1 AS one, x FROM empty_rows) s GROUP BY one, x
+SELECT * FROM constant_keys WHERE one IS NULL
