@@ -136,12 +136,14 @@ join
     ;
 joinKind: INNER | (LEFT | RIGHT | FULL) OUTER?;
 fromPrimary
-    : LATERAL? functionName '(' expressionList? ')' (WITH ORDINALITY)? alias?         # functionSource
+    : LATERAL? functionName '(' expressionList? ')' (WITH ORDINALITY)?
+      (alias | columnDefinitionList)?                                                 # functionSource
     | ONLY? qualifiedName alias?                                                      # tableSource
     | LATERAL? subquery alias?                                                        # querySource
     | '(' fromItem ')' alias?                                                         # nestedSource
     ;
 alias: AS? identifier nameList?;
+columnDefinitionList: (AS identifier? | identifier) '(' identifier typeName (',' identifier typeName)* ')';
 
 expression
     : operand                                                                         # plainExpression

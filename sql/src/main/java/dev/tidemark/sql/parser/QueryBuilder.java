@@ -235,6 +235,9 @@ final class QueryBuilder {
             case TableSourceContext table -> new FromNode.Table(noteRelation(table.qualifiedName()), alias);
             case QuerySourceContext query ->
                 new FromNode.Derived(buildQuery(query.subquery().query()), query.LATERAL() != null, alias);
+            case FunctionSourceContext call
+            when call.columnDefinitionList() != null ->
+                throw SqlException.createUnsupported("a column definition list");
             case FunctionSourceContext call ->
                 new FromNode.TableFunction(
                         Tokens.getFunctionName(call.functionName()),

@@ -23,7 +23,7 @@ final class UnsupportedSyntax {
 
     /** Each pattern is searched in the tokens around the failing one, which is preceded by {@code @}. */
     private static final List<Feature> FEATURES = List.of(
-            new Feature("OVER @|@OVER|@WINDOW", "a window function"),
+            new Feature("\\bOVER @|@(OVER|WINDOW)\\b", "a window function"),
             new Feature("WITHIN @?GROUP", "WITHIN GROUP"),
             new Feature("WITH RECURSIVE @", "WITH RECURSIVE"),
             new Feature("(AS|MATERIALIZED) @?\\( @?(INSERT|UPDATE|DELETE|MERGE)", "a data-modifying statement in WITH"),
@@ -48,7 +48,7 @@ final class UnsupportedSyntax {
             new Feature("WITH @?(CASCADED |LOCAL )?CHECK", "WITH CHECK OPTION"),
             new Feature("@WITH TIES", "WITH TIES"),
             new Feature("CURRENT @OF", "WHERE CURRENT OF"),
-            new Feature("@OVERLAPS", "OVERLAPS"),
+            new Feature("@OVERLAPS|\\) OVERLAPS @", "OVERLAPS"),
             new Feature("@VARIADIC", "VARIADIC"),
             new Feature("@PLACING", "OVERLAY with PLACING"),
             new Feature("ROWS @?FROM @?\\(", "ROWS FROM"),
@@ -69,9 +69,6 @@ final class UnsupportedSyntax {
             new Feature("\\d , @-", "a negative type modifier"),
             new Feature("CONFLICT \\( \\w+ @\\(", "an expression as a conflict target"),
             new Feature("SET \\w+ @[.\\[]", "an assignment to part of a column"),
-            new Feature(
-                    "\\w \\( \\w+ @(INT|INTEGER|BIGINT|TEXT|NUMERIC|BOOLEAN|UUID|JSONB|DATE|TIMESTAMPTZ)\\b",
-                    "a column definition list"),
             new Feature("EXPLAIN( \\w+)? @(EXECUTE|CREATE|DECLARE|MERGE)", "EXPLAIN of this statement"),
             new Feature("\\w @(RE)?SET \\(", "a storage parameter"),
             new Feature("@INTO", "SELECT INTO"));

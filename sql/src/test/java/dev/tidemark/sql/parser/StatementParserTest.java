@@ -117,6 +117,12 @@ class StatementParserTest {
             MERGE INTO t USING u ON true WHEN MATCHED THEN DELETE    | MERGE
             SELECT interval '1-2' year to month                      | range of fields
             CREATE TABLE t (a interval day)                          | range of fields
+            SELECT (a, b) OVERLAPS (c, d) FROM t                     | OVERLAPS
+            SELECT * FROM t WHERE (a, b) OVERLAPS (c, d)             | OVERLAPS
+            SELECT * FROM f('x') AS r (a int, b text)                | column definition list
+            SELECT * FROM f(1) r (a varchar(3))                      | column definition list
+            SELECT * FROM f(1) AS r ("A" double precision)           | column definition list
+            SELECT * FROM f(1) AS (a int)                            | column definition list
             SELECT * FROM f() AS r (a int)                           | column definition list
             INSERT INTO t VALUES (1) ON CONFLICT (abs(a)) DO NOTHING | conflict target
             UPDATE t SET a[1] = 2                                    | part of a column
