@@ -33,6 +33,20 @@ Session ids are not probed on the workers, which saves a read per write. Their f
 
 A summary of a staged commit's keys was planned. Instead the commit raises the table's horizon in the tail, and the few requests in flight on that table take one more round trip, once per sweep.
 
+## The timeout of a reservation
+
+Two overlapping `INSERT ... SELECT ... ON CONFLICT DO NOTHING` of 20,000 rows took 10 to 20 s under 80 small writes a second, and 0.5 s alone. The first guess was that a catch-up cost 0.5 s, in proportion to the change set. A trace on a loaded machine showed about 45 ms: 8 to read the changes, 20 to replicate the corrections and validate the new keys, and 17 to copy the read set. The rest was waiting. The reservations of 20 and 40 ms timed out just before the next attempt, and each was followed by a pause of 19 times its length, which the other statement also waited for.
+
+A reservation that times out delays commits and gains nothing, while one that is longer than necessary costs nothing, because the holder's next attempt ends it. The timeout therefore includes three times the last catch-up. The pause became a token bucket with the same 5% rate, so that a second statement need not wait for the first one's pause. Read sets are merged without copying the keys that a range already covers. In the same test, at a load average above 60 on 32 cores, the slower of the two statements went from a median of 5.6 s (6 runs) to 1.8 s (8 runs).
+
+## Which keys a repeated validation checks
+
+A worker first derived them from the sorted batches that were newer than the last validation. A replica that did not serve that validation sums earlier and later chunks into one batch, though. A row that was retracted before the validation and staged again after it then cancelled out, and its key was not checked. The gateway now names the keys.
+
+## A request id with other SQL
+
+The recorded rows were returned under the column types of the new statement. A hash of the SQL text would also refuse a retry that differs only in a literal or in spacing. An outcome instead stores a hash of each statement's result types, which is what makes its rows readable.
+
 ## Bugs that the simulation found
 
 - **Seed 22, first run.** A batch inserted a key, and a later statement of it was large enough to be staged. Staging switched the key check from a probe to the workers' validation of the whole stage. A concurrent insertion of that key then reached the later statement during catch-up, which saw two rows with one key. Validation of the sum could also have passed, had the later statement deleted both. Now every insertion that precedes a reading statement is probed, staged or not.

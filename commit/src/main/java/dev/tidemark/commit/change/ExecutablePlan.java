@@ -1,12 +1,13 @@
 package dev.tidemark.commit.change;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.DataflowPlan;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class ExecutablePlan {
     private final DataflowPlan dataflow;
     private final @Nullable TableDefinition targetTable;
     private final boolean readsTables;
+    private final int resultTypeHash;
     private volatile @Nullable Bytes encoded;
 
     private ExecutablePlan(StatementPlan plan, Catalog catalog) {
@@ -27,6 +29,7 @@ public final class ExecutablePlan {
         dataflow = DataflowPlan.compile(plan.source(), catalog);
         targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
         readsTables = Plans.readsTables(plan.source());
+        resultTypeHash = hashTypes(listResultTypes(plan));
     }
 
     public static ExecutablePlan compile(StatementPlan plan, Catalog catalog) {
@@ -56,13 +59,14 @@ public final class ExecutablePlan {
         return readsTables;
     }
 
-    /** Returns false for a write whose RETURNING row is the constant NULL. */
+    /** Returns false for a write without a RETURNING clause. */
     public boolean returnsRows() {
-        return targetTable == null
-                || !(plan.source() instanceof Plan.Project project
-                        && project.expressions().get(StatementPlan.Write.RETURNING_ROW)
-                                instanceof Expression.Constant constant
-                        && constant.value() == null);
+        return targetTable == null || !listResultTypes(plan).isEmpty();
+    }
+
+    /** Returns a hash of the column types of the result rows, or 0 if there are no columns. Outcomes store it. */
+    public int getResultTypeHash() {
+        return resultTypeHash;
     }
 
     public Bytes getEncoded() {
@@ -81,5 +85,20 @@ public final class ExecutablePlan {
 
     List<TableDefinition.UniqueConstraint> getUniqueConstraints() {
         return targetTable == null ? List.of() : targetTable.uniqueConstraints();
+    }
+
+    private static List<SqlType> listResultTypes(StatementPlan plan) {
+        return plan instanceof StatementPlan.Write write
+                ? write.returningTypes()
+                : plan.source().types();
+    }
+
+    private static int hashTypes(List<SqlType> types) {
+        if (types.isEmpty()) {
+            return 0;
+        }
+        Hasher hasher = Hashing.murmur3_32_fixed().newHasher();
+        types.forEach(type -> hasher.putInt(type.kind().getOid()).putBoolean(type.isArray()));
+        return hasher.hash().asInt();
     }
 }

@@ -133,7 +133,12 @@ public final class LiveStatement implements AutoCloseable {
     public Effect getEffect() {
         return fixedEffect != null
                 ? fixedEffect
-                : new Effect(Objects.requireNonNull(changes), new StatementOutput(rowCount, rows.toList(), isQuery()));
+                : new Effect(Objects.requireNonNull(changes), createOutput(rows.toList()));
+    }
+
+    /** Returns the output with the current row count and {@code resultRows}. */
+    public StatementOutput createOutput(List<Update> resultRows) {
+        return new StatementOutput(rowCount, resultRows, isQuery(), plan == null ? 0 : plan.getResultTypeHash());
     }
 
     /** Hands over the result rows, which the caller then closes. */

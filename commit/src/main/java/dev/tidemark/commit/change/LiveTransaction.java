@@ -196,8 +196,9 @@ public final class LiveTransaction implements AutoCloseable {
         return workingSet.toReads();
     }
 
-    public List<ReadSpec> getUncarriedReads() {
-        return source.getUncarriedReads().toSpecs();
+    /** Returns the reads whose rows are not in the working set. The caller must not modify them. */
+    public ReadSet getUncarriedReads() {
+        return source.getUncarriedReads();
     }
 
     @Override

@@ -41,6 +41,13 @@ public final class ReadSet {
         keySets.computeIfAbsent(shape, _ -> new KeySet(table.primaryKey())).add(primaryKey);
     }
 
+    /** Adds every read of {@code other}. A set of keys that either side has widened takes constant time. */
+    public void addAll(ReadSet other) {
+        otherSpecs.addAll(other.otherSpecs);
+        other.keySets.forEach((shape, keySet) ->
+                keySets.computeIfAbsent(shape, _ -> new KeySet(keySet.columns)).addAll(keySet));
+    }
+
     public boolean isEmpty() {
         return otherSpecs.isEmpty() && keySets.isEmpty();
     }
@@ -73,6 +80,18 @@ public final class ReadSet {
             }
             if (keys != null && keys.add(key) && keys.size() > MAX_KEY_COUNT) {
                 keys = null;
+            }
+        }
+
+        void addAll(KeySet other) {
+            if (other.keys == null) {
+                keys = null;
+            }
+            if (keys != null && other.keys != null) {
+                other.keys.forEach(this::add);
+            } else if (other.minKey != null) {
+                add(other.minKey);
+                add(other.maxKey);
             }
         }
 

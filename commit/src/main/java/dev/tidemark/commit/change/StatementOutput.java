@@ -7,5 +7,6 @@ import java.util.List;
  * What a statement tells its client.
  *
  * @param rows its RETURNING rows, or the rows of a query before they are sorted
+ * @param resultTypeHash the {@link ExecutablePlan#getResultTypeHash} of the plan that produced {@code rows}
  */
-public record StatementOutput(long rowCount, List<Update> rows, boolean isQuery) {}
+public record StatementOutput(long rowCount, List<Update> rows, boolean isQuery, int resultTypeHash) {}

@@ -41,12 +41,19 @@ public final class WorkerProtocol {
     /**
      * Checks that committing the stage right after {@code timestamp} would leave at most one row per key.
      *
-     * @param afterTimestamp the timestamp of the last successful validation, or 0. Only keys that were staged or changed since then need a check.
+     * @param afterTimestamp the timestamp of the last successful validation, or 0. Only {@code stagedKeys} and the keys that changed since then need a check.
      * @param chunkTimestamp a timestamp at which every chunk has been appended. It can be later than {@code timestamp}.
      * @param tableId the table to check
+     * @param stagedKeys the primary keys for which a row was staged since that validation. A replica cannot derive them, because it sums earlier and later chunks.
      */
     public record ValidateStage(
-            long stageId, int partition, long afterTimestamp, long timestamp, long chunkTimestamp, int tableId) {}
+            long stageId,
+            int partition,
+            long afterTimestamp,
+            long timestamp,
+            long chunkTimestamp,
+            int tableId,
+            List<Bytes> stagedKeys) {}
 
     /** The answer of a worker. */
     public sealed interface ReadResponse {}

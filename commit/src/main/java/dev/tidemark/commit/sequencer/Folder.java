@@ -173,7 +173,8 @@ final class Folder {
         }
         ChunkBuffers corrections = new ChunkBuffers(state.topology().getPartitionCount(), Integer.MAX_VALUE);
         updates.forEach(corrections::add);
-        Effect effect = new Effect(List.of(), new StatementOutput(rowCount, Updates.consolidate(rows), false));
+        Effect effect = new Effect(
+                List.of(), new StatementOutput(rowCount, Updates.consolidate(rows), false, plan.getResultTypeHash()));
         return new Result(List.of(effect), null, corrections.copyChunks(), host.getUpdateCount());
     }
 

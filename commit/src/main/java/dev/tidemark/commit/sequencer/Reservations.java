@@ -22,14 +22,17 @@ import org.jspecify.annotations.Nullable;
  * The read sets that are protected for one catch-up round trip. They only delay commits, so no result depends on them.
  *
  * <p>The holder of a reservation yields only to older holders, so the oldest always makes progress. A reservation is
- * <em>wide</em> on a table if it covers more than a list of keys. After a wide one has deferred a commit, the table gets
- * none for 19 times as long, so that they take at most 5% of the time.
+ * <em>wide</em> on a table if it covers more than a list of keys. A token bucket per table limits the wide ones
+ * that defer a commit to 5% of the time, with a burst of 200 ms.
  */
 final class Reservations {
     static final long MAX_TIMEOUT_MICROS = 500_000;
 
     private static final int MAX_ACTIVE_COUNT = 64;
-    private static final int WIDE_PAUSE_FACTOR = 19;
+    /** The time in which the bucket of a table regains one microsecond of wide reservations. */
+    private static final int WIDE_REFILL_MICROS = 20;
+
+    private static final long WIDE_BURST_MICROS = 200_000;
     private static final long RETRY_DELAY_MICROS = 5_000;
     private static final long WAITER_GRACE_MICROS = 100_000;
 
@@ -96,10 +99,9 @@ final class Reservations {
     }
 
     private void finish(Reservation reservation, long nowMicros) {
-        long pauseMicros = reservation.hasDeferred
-                ? WIDE_PAUSE_FACTOR * Math.min(nowMicros - reservation.grantMicros, MAX_TIMEOUT_MICROS)
-                : 0;
-        reservation.wideTableIds.forEach(tableId -> getWideTurn(tableId).finish(nowMicros + pauseMicros));
+        long usedMicros =
+                reservation.hasDeferred ? Math.min(nowMicros - reservation.grantMicros, MAX_TIMEOUT_MICROS) : 0;
+        reservation.wideTableIds.forEach(tableId -> getWideTurn(tableId).finish(reservation.grantMicros, usedMicros));
     }
 
     private WideTurn getWideTurn(int tableId) {
@@ -109,7 +111,9 @@ final class Reservations {
     /** Spaces the wide reservations of one table, and keeps the next one for the oldest transaction that has asked. */
     private static final class WideTurn {
         private boolean inUse;
+        /** When the token bucket stops being empty. */
         private long availableMicros = Long.MIN_VALUE;
+
         private @Nullable Reservation oldestWaiter;
         private long waiterExpiryMicros;
 
@@ -134,9 +138,10 @@ final class Reservations {
             oldestWaiter = null;
         }
 
-        void finish(long nextMicros) {
+        void finish(long grantMicros, long usedMicros) {
             inUse = false;
-            availableMicros = nextMicros;
+            availableMicros = Math.max(availableMicros, grantMicros - WIDE_REFILL_MICROS * WIDE_BURST_MICROS)
+                    + WIDE_REFILL_MICROS * usedMicros;
         }
     }
 

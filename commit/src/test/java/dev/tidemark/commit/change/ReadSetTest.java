@@ -13,11 +13,23 @@ import org.junit.jupiter.api.Test;
 
 class ReadSetTest {
     @Test
+    void keysAddedToWidenedSetExtendItsRange() {
+        ReadSet widened = createReadSet(LongStream.range(10, 50_000));
+        ReadSet union = createReadSet(LongStream.of(5));
+        union.addAll(widened);
+        union.addAll(createReadSet(LongStream.of(20, 60_000)));
+
+        assertThat(union.toSpecs())
+                .singleElement()
+                .extracting(ReadSpec::condition)
+                .satisfies(range -> assertThat(
+                                LongStream.of(4, 5, 60_000, 60_001).mapToObj(key -> range.matches(Row.of(key))))
+                        .containsExactly(false, true, true, false));
+    }
+
+    @Test
     void manyKeysWidenToRangeThatCoversThem() {
-        ReadSet reads = new ReadSet();
-        LongStream.range(10, 50_000)
-                .forEach(key ->
-                        reads.add(ReadSpec.of(1, new KeyCondition.Equal(List.of(0), Set.of(KeyCodec.encode(key))))));
+        ReadSet reads = createReadSet(LongStream.range(10, 50_000));
 
         assertThat(reads.toSpecs())
                 .singleElement()
@@ -27,5 +39,12 @@ class ReadSetTest {
                         range -> assertThat(LongStream.of(9, 10, 49_999, 50_000)
                                         .mapToObj(key -> range.matches(Row.of(key))))
                                 .containsExactly(false, true, true, false));
+    }
+
+    private static ReadSet createReadSet(LongStream keys) {
+        ReadSet reads = new ReadSet();
+        keys.forEach(key ->
+                reads.add(ReadSpec.of(1, new KeyCondition.Equal(List.of(0), Set.of(KeyCodec.encode(key))))));
+        return reads;
     }
 }

@@ -183,7 +183,7 @@ final class SequencerFixture implements SequencerClock {
                     readTimestamp,
                     new CommitRequest.Reads(CommitRequest.Folding.NONE, List.of(), reads, List.of()),
                     List.of(new CommitRequest.StatementRequest(
-                            null, new Effect(changes, new StatementOutput(1, List.of(), false)))),
+                            null, new Effect(changes, new StatementOutput(1, List.of(), false, 0)))),
                     null,
                     List.of(new CommitRequest.Boundary(1, id, true)),
                     stage,

@@ -150,12 +150,31 @@ class SequencerTest {
     }
 
     @Test
-    void wholeTableReservationsTakeOneTwentiethOfTheTime() {
-        reserve(selectAll(), 7);
-        log.draftInsert(2).submit();
-        log.advanceClock(10_000);
-        assertThat(provokeMismatch(selectAll(), 7).retryDelayMicros()).isEqualTo(190_000);
-        log.advanceClock(190_000);
+    void wholeTableReservationsTakeOneTwentiethOfTheTimeAfterTheirBurst() {
+        long reservedMicros = 0;
+        long elapsedMicros = 0;
+        while (elapsedMicros < 20_000_000) {
+            Mismatch mismatch = provokeMismatch(selectAll(), 7);
+            assertThat(mismatch.reserved() || reservedMicros >= 200_000)
+                    .as("reserved without a delay during the burst")
+                    .isTrue();
+            long durationMicros = mismatch.reserved() ? 10_000 : mismatch.retryDelayMicros();
+            log.draftInsert(2).submit();
+            log.advanceClock(durationMicros);
+            elapsedMicros += durationMicros;
+            reservedMicros += mismatch.reserved() ? durationMicros : 0;
+        }
+        assertThat(reservedMicros - 200_000).isBetween(elapsedMicros / 20 - 10_000, elapsedMicros / 20 + 10_000);
+    }
+
+    @Test
+    void oldestWaiterGetsTheNextWholeTableReservation() {
+        Mismatch mismatch = provokeMismatch(selectAll(), 7);
+        for (; mismatch.reserved(); mismatch = provokeMismatch(selectAll(), 7)) {
+            log.draftInsert(2).submit();
+            log.advanceClock(10_000);
+        }
+        log.advanceClock(mismatch.retryDelayMicros());
         assertThat(provokeMismatch(selectAll(), 8).reserved())
                 .as("a younger transaction")
                 .isFalse();

@@ -11,7 +11,9 @@ import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.catalog.Catalog;
@@ -180,6 +182,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public void close() {
+        services.shutdown().cancel(SqlError.of(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down"));
         services.views().close();
     }
 }

@@ -25,12 +25,15 @@ import org.jspecify.annotations.Nullable;
  * catch up from the new updates and ask again. One thread runs it, once.
  */
 final class CommitRound {
-    /** A large transaction makes its first attempt once a catch-up takes less than this, or after a few that do not. */
+    /** A large transaction makes its first attempt once a catch-up takes less than this, or is no faster than the last. */
     private static final long CAUGHT_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final int MAX_INITIAL_CATCH_UP_COUNT = 8;
 
     private static final long MIN_RESERVATION_MICROS = 20_000;
+    /** A reservation lasts through a catch-up and two network calls. One that times out delays commits for no gain. */
+    private static final int RESERVATION_CATCH_UP_FACTOR = 3;
+
     private static final int MAX_RESERVATION_COUNT = 24;
     private static final int MAX_MISMATCH_COUNT = 1_000;
 
@@ -42,6 +45,7 @@ final class CommitRound {
     private final @Nullable Catalog newCatalog;
     private final long ownerId;
     private boolean hasCaughtUp;
+    private long catchUpStartNanos;
     private int mismatchCount;
     private int reservationCount;
 
@@ -58,6 +62,7 @@ final class CommitRound {
         this.newCatalog = newCatalog;
         live = workspace.getLive();
         ownerId = services.platform().generateRandom();
+        catchUpStartNanos = services.platform().getNanos();
     }
 
     /**
@@ -94,18 +99,22 @@ final class CommitRound {
         if (hasCaughtUp) {
             live.checkStagedKeys();
         }
+        long previousDurationNanos = Long.MAX_VALUE;
         for (int count = 1; !hasCaughtUp; count++) {
             if (live.isStaged()) {
                 workspace.openStage().flush();
             }
             state.setPhase(Progress.Phase.CATCHING_UP);
-            long startNanos = services.platform().getNanos();
+            catchUpStartNanos = services.platform().getNanos();
             workspace.moveTo(refreshView());
             live.evaluate();
             live.checkStagedKeys();
+            long durationNanos = services.platform().getNanos() - catchUpStartNanos;
             hasCaughtUp = live.getError() != null
-                    || services.platform().getNanos() - startNanos < CAUGHT_UP_NANOS
+                    || durationNanos < CAUGHT_UP_NANOS
+                    || durationNanos >= previousDurationNanos
                     || count == MAX_INITIAL_CATCH_UP_COUNT;
+            previousDurationNanos = durationNanos;
         }
         RoundResult recorded = live.getTimestamp() == checkedTimestamp ? null : replayIfRecorded(openRequestOutcomes());
         if (recorded != null || live.getError() == null) {
@@ -138,9 +147,12 @@ final class CommitRound {
     /** A small transaction is normally folded, so it reserves only after a second mismatch. */
     private CommitRequest.@Nullable ReservationRequest chooseReservation() {
         boolean expectsFolding = live.isSmall() || RequestBuilder.isLinear(live);
-        return expectsFolding && mismatchCount == 0
-                ? null
-                : new CommitRequest.ReservationRequest(ownerId, MIN_RESERVATION_MICROS << reservationCount);
+        if (expectsFolding && mismatchCount == 0) {
+            return null;
+        }
+        long catchUpMicros = TimeUnit.NANOSECONDS.toMicros(services.platform().getNanos() - catchUpStartNanos);
+        return new CommitRequest.ReservationRequest(
+                ownerId, (MIN_RESERVATION_MICROS << reservationCount) + RESERVATION_CATCH_UP_FACTOR * catchUpMicros);
     }
 
     private void catchUp(SequencerResponse.Mismatch mismatch) {
@@ -157,10 +169,12 @@ final class CommitRound {
         }
         services.views().observe(mismatch.timestamp(), live.getCatalog().version());
         if (mismatch.retryDelayMicros() == 0) {
+            catchUpStartNanos = services.platform().getNanos();
             workspace.moveTo(mismatch.timestamp());
         } else {
             services.platform()
                     .sleep(TimeUnit.MICROSECONDS.toNanos(mismatch.retryDelayMicros()), state.getCancellation());
+            catchUpStartNanos = services.platform().getNanos();
             workspace.moveTo(refreshView());
         }
     }

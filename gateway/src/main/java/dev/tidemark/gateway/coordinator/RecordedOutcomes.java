@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.outcome.Outcome;
@@ -52,6 +53,15 @@ final class RecordedOutcomes {
 
     private static StatementResult createResult(
             Workspace workspace, LiveStatement statement, Outcome outcome, StatementOutput output) {
+        ExecutablePlan plan = statement.getPlan();
+        if (plan == null
+                || plan.getResultTypeHash() != output.resultTypeHash()
+                || statement.isQuery() != output.isQuery()) {
+            throw refuse(
+                    outcome,
+                    "is already committed at timestamp " + outcome.timestamp()
+                            + " by a statement with other result columns");
+        }
         if (outcome.stageId() == 0) {
             return Results.create(statement, output);
         }
@@ -66,7 +76,9 @@ final class RecordedOutcomes {
                     "is already committed at timestamp " + outcome.timestamp() + " with " + outcome.getRowCount()
                             + " rows, but its result rows were too many to retain");
         }
-        return Results.create(statement, new StatementOutput(output.rowCount(), List.of(), output.isQuery()));
+        return Results.create(
+                statement,
+                new StatementOutput(output.rowCount(), List.of(), output.isQuery(), output.resultTypeHash()));
     }
 
     private static SqlException refuse(Outcome outcome, String reason) {

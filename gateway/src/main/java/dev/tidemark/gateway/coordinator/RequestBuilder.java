@@ -6,7 +6,6 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.ReadSet;
-import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
@@ -78,14 +77,14 @@ final class RequestBuilder {
             return new CommitRequest.Reads(folding, live.getCarriedReads(), List.of(), workspace.getValidatedReads());
         }
         ReadSet reads = new ReadSet();
-        live.getUncarriedReads().forEach(reads::add);
+        reads.addAll(live.getUncarriedReads());
+        if (live.isStaged()) {
+            reads.addAll(workspace.openStage().getNewKeyReads());
+        }
         live.getCarriedReads().stream()
                 .map(CarriedRead::spec)
                 .filter(spec -> !WorkingSet.isHint(spec))
                 .forEach(reads::add);
-        if (live.isStaged()) {
-            workspace.openStage().getNewKeyReads().forEach(reads::add);
-        }
         return new CommitRequest.Reads(folding, List.of(), reads.toSpecs(), workspace.getValidatedReads());
     }
 
@@ -100,7 +99,7 @@ final class RequestBuilder {
 
     private static @Nullable Effect findEffect(LiveStatement statement, boolean hasSucceeded, boolean isStaged) {
         if (isStaged) {
-            return new Effect(List.of(), new StatementOutput(statement.getRowCount(), List.of(), statement.isQuery()));
+            return new Effect(List.of(), statement.createOutput(List.of()));
         }
         // A blind statement whose key is taken keeps its effect, because the key may be free by the time of the commit.
         return hasSucceeded || (!statement.readsTables() && statement.getFixedError() == null)

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What all transactions of one gateway share.
  *
  * @param instanceId identifies this process, so that the cluster can drop its stages when it dies
+ * @param shutdown cancelled when the coordinator is closed, which ends its background work
  */
 record Services(
         long instanceId,
@@ -24,7 +25,8 @@ record Services(
         SequencerClient sequencer,
         ReplicaChooser chooser,
         SequenceCache sequences,
-        Set<HistoryHold> holds) {
+        Set<HistoryHold> holds,
+        Cancellation shutdown) {
     static Services create(
             int nodeId, Platform platform, RequestLimits limits, Transport transport, LeaderCaller leader) {
         SequencerClient sequencer = new SequencerClient(leader, platform);
@@ -38,7 +40,8 @@ record Services(
                 sequencer,
                 new ReplicaChooser(nodeId, platform),
                 new SequenceCache(sequencer, platform),
-                ConcurrentHashMap.newKeySet());
+                ConcurrentHashMap.newKeySet(),
+                new Cancellation());
     }
 
     ClusterSource openSource(

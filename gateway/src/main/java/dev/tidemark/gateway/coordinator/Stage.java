@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import dev.tidemark.commit.change.ChunkBuffers;
 import dev.tidemark.commit.change.ReadSet;
@@ -10,10 +12,10 @@ import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayDeque;
@@ -32,6 +34,9 @@ final class Stage {
 
     private static final int MAX_CHUNKS_IN_FLIGHT = 6;
 
+    /** With more keys staged since a validation, the next one checks the whole stage. */
+    private static final int MAX_UNVALIDATED_KEY_COUNT = 1 << 18;
+
     private final SequencerClient sequencer;
     private final Supplier<Cancellation> cancellation;
     private final long id;
@@ -42,9 +47,14 @@ final class Stage {
     private final ReadSet newKeys = new ReadSet();
     private final Map<Integer, TableDefinition> newKeyTables = new TreeMap<>();
     private final Set<Integer> newKeyPartitions = new TreeSet<>();
+    /** The keys that have gained a row since {@link #validatedTimestamp}, unless that is 0. */
+    private final ListMultimap<TablePartition, Bytes> unvalidatedKeys = ArrayListMultimap.create();
+
     private volatile int chunkCount;
     private long chunkTimestamp;
     private long validatedTimestamp;
+
+    private record TablePartition(int tableId, int partition) {}
 
     private record PendingChunk(SequencerRequest.AppendChunk request, CompletableFuture<SequencerResponse> call) {}
 
@@ -73,6 +83,9 @@ final class Stage {
             newKeys.addKey(newKeyTables.computeIfAbsent(update.tableId(), catalog::getTable), update.key());
             newKeyPartitions.add(Topology.getPartition(update.key(), partitionCount));
         }
+        if (validatedTimestamp != 0 && update.diff() > 0) {
+            addUnvalidatedKey(update);
+        }
         SequencerRequest.ChunkData chunk = buffers.add(update);
         if (chunk != null) {
             send(List.of(chunk));
@@ -80,8 +93,8 @@ final class Stage {
     }
 
     /** Returns reads that cover every key that the stage inserts. */
-    List<ReadSpec> getNewKeyReads() {
-        return newKeys.toSpecs();
+    ReadSet getNewKeyReads() {
+        return newKeys;
     }
 
     /** Returns the 23505 error that committing right after {@code timestamp} would cause, if any. */
@@ -95,12 +108,19 @@ final class Stage {
             Update duplicate = source.validateStage(
                     newKeyPartitions,
                     partition -> new WorkerProtocol.ValidateStage(
-                            id, partition, validatedTimestamp, timestamp, chunkTimestamp, table.id()));
+                            id,
+                            partition,
+                            validatedTimestamp,
+                            timestamp,
+                            chunkTimestamp,
+                            table.id(),
+                            List.copyOf(unvalidatedKeys.get(new TablePartition(table.id(), partition)))));
             if (duplicate != null) {
                 return WriteExpansion.createUniqueViolation(table, duplicate.row());
             }
         }
         validatedTimestamp = timestamp;
+        unvalidatedKeys.clear();
         return null;
     }
 
@@ -112,6 +132,16 @@ final class Stage {
     CommitRequest.StageCommit createCommit() {
         flush();
         return new CommitRequest.StageCommit(id, chunkCount, buffers.getKeyBounds(), buffers.copyChunks());
+    }
+
+    private void addUnvalidatedKey(TableUpdate update) {
+        unvalidatedKeys.put(
+                new TablePartition(update.tableId(), Topology.getPartition(update.key(), partitionCount)),
+                update.key());
+        if (unvalidatedKeys.size() > MAX_UNVALIDATED_KEY_COUNT) {
+            unvalidatedKeys.clear();
+            validatedTimestamp = 0;
+        }
     }
 
     private void flush(int maxBufferedBytes) {

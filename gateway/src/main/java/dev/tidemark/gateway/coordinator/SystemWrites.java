@@ -52,6 +52,7 @@ public final class SystemWrites {
     public static ExecutablePlan compileWrite(
             Plan source, Expression oldRow, Expression newRow, int tableId, Catalog catalog) {
         return ExecutablePlan.compile(
-                new StatementPlan.Write(new Plan.Project(source, List.of(oldRow, newRow, NO_ROW)), tableId), catalog);
+                new StatementPlan.Write(new Plan.Project(source, List.of(oldRow, newRow, NO_ROW)), tableId, List.of()),
+                catalog);
     }
 }

@@ -170,13 +170,15 @@ final class Workspace implements TransactionHost, AutoCloseable {
         }
     }
 
-    /** Repeats the drop until the log has it, because the cluster drops only the stages of dead gateways by itself. */
+    /** Repeats the drop until the log has it or this gateway shuts down. The cluster drops the stages of dead gateways. */
     private void dropStage(long stageId) {
         SequencerRequest request = new SequencerRequest.Propose(new ControlRecord.StageDropped(stageId));
         try {
-            services.sequencer().send(request, new Cancellation());
+            services.sequencer().send(request, services.shutdown());
         } catch (SqlException e) {
-            services.platform().runInBackground(() -> dropStage(stageId));
+            if (!services.shutdown().isCancelled()) {
+                services.platform().runInBackground(() -> dropStage(stageId));
+            }
         }
     }
 

@@ -80,6 +80,28 @@ final class SimulatedClient {
         coordinator.refreshCatalog(new Cancellation());
     }
 
+    /** Commits {@code sql}, a write without parameters, under a new request id. */
+    CommitReport executeWrite(String sql) {
+        return executeWrite(sql, createId(true));
+    }
+
+    CommitReport executeWrite(String sql, TransactionId id) {
+        try (Transaction transaction = coordinator.begin(OPTIONS)) {
+            return transaction.commit(List.of(new Step(createStatement(sql), id, true)), id, new Cancellation());
+        }
+    }
+
+    /** Returns an open transaction that holds the blind write {@code sql}. */
+    Transaction bufferWrite(String sql) {
+        Transaction transaction = coordinator.begin(OPTIONS);
+        transaction.buffer(createStatement(sql), new Cancellation()).rows().close();
+        return transaction;
+    }
+
+    void closeCoordinator() {
+        coordinator.close();
+    }
+
     /** Runs one random transaction, and returns the error that ended it without a data-dependent cause, if any. */
     SqlError runTransaction(boolean mayCancel) {
         Cancellation cancellation = new Cancellation();
@@ -280,6 +302,10 @@ final class SimulatedClient {
         return isRequestId
                 ? new TransactionId.Request(name + "-" + transactionCount)
                 : new TransactionId.Session(name + "/" + sessionNumber, transactionCount);
+    }
+
+    private Statement createStatement(String sql) {
+        return createStatement(new Operation(sql, List.of(), false, _ -> List.of()));
     }
 
     private Statement createStatement(Operation operation) {

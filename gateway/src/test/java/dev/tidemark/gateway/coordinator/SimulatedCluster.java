@@ -13,6 +13,7 @@ import dev.tidemark.commit.sequencer.Batch;
 import dev.tidemark.commit.sequencer.Sequencer;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.transport.Endpoint;
@@ -48,6 +49,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private ClusterState state;
     private Sequencer sequencer;
     private double faultProbability;
+    private long workerDelayNanos;
     private long wallOffsetMicros = 1_000_000_000;
     private boolean wallClockFrozen;
     private long logDigest;
@@ -67,6 +69,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     void setFaultProbability(double probability) {
         faultProbability = probability;
+    }
+
+    /** Makes every later call to a worker take {@code delayNanos} longer. */
+    void setWorkerDelayNanos(long delayNanos) {
+        workerDelayNanos = delayNanos;
     }
 
     SimulatedStore getStore() {
@@ -110,6 +117,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     @Override
     public <Q, R> CompletableFuture<R> call(
             NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        if (workerDelayNanos > 0) {
+            platform.sleep(workerDelayNanos, new Cancellation());
+        }
         return deliver(
                 endpoint,
                 request,

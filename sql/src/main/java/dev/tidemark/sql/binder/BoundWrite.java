@@ -35,6 +35,13 @@ public record BoundWrite(
     }
 
     public StatementPlan.Write createPlan(PlanningContext planning) {
-        return new StatementPlan.Write(new Optimizer(planning).createPlan(relation, outputs), tableId);
+        return new StatementPlan.Write(
+                new Optimizer(planning).createPlan(relation, outputs), tableId, listReturningTypes());
+    }
+
+    public List<SqlType> listReturningTypes() {
+        return returning == null
+                ? List.of()
+                : returning.stream().map(ResultColumn::type).toList();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.plan;
 
+import dev.tidemark.core.SqlType;
 import java.util.List;
 
 /** The plan of a statement that reads or writes rows. */
@@ -15,8 +16,10 @@ public sealed interface StatementPlan {
      *
      * <p>The plan applies defaults and raises NOT NULL and CHECK violations. The commit path enforces primary keys and
      * unique constraints.
+     *
+     * @param returningTypes the column types of the RETURNING row; empty without that clause
      */
-    record Write(Plan source, int tableId) implements StatementPlan {
+    record Write(Plan source, int tableId, List<SqlType> returningTypes) implements StatementPlan {
         public static final int OLD_ROW = 0;
         public static final int NEW_ROW = 1;
         public static final int RETURNING_ROW = 2;

@@ -151,7 +151,8 @@ final class DataStatementPlanner {
 
     private StatementPlan.Write planWrite(BoundWrite write) {
         columns = write.returning();
-        return new StatementPlan.Write(createPlan(write.relation(), write.outputs()), write.tableId());
+        return new StatementPlan.Write(
+                createPlan(write.relation(), write.outputs()), write.tableId(), write.listReturningTypes());
     }
 
     private StatementPlan.Write planTruncate(QualifiedName name) {

@@ -56,17 +56,17 @@ public record Manifest(
     public record StageEntry(long stageId, int tableId, List<BatchEntry> batches) {}
 
     /** A {@link DeltaBatch}. */
-    public record BatchEntry(long timestamp, int level, Map<Integer, Long> runIds) {
+    public record BatchEntry(int level, Map<Integer, Long> runIds) {
         static BatchEntry describeBatch(DeltaBatch batch) {
             Map<Integer, Long> runIds = new HashMap<>();
             batch.runs().forEach((targetId, run) -> runIds.put(targetId, run.getId()));
-            return new BatchEntry(batch.timestamp(), batch.level(), runIds);
+            return new BatchEntry(batch.level(), runIds);
         }
 
         DeltaBatch openBatch(RunDirectory directory) {
             Map<Integer, Run> runs = new HashMap<>();
             runIds.forEach((targetId, runId) -> runs.put(targetId, directory.openRun(runId)));
-            return new DeltaBatch(timestamp, level, runs);
+            return new DeltaBatch(level, runs);
         }
     }
 

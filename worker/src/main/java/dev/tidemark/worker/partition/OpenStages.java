@@ -34,12 +34,12 @@ final class OpenStages {
         }
     }
 
-    void appendChunk(PartitionRecord.Chunk chunk, long timestamp) {
+    void appendChunk(PartitionRecord.Chunk chunk) {
         StoredTable table = tables.findWrittenTable(chunk.tableId());
         if (table != null) {
             getOrCreateStage(chunk.stageId())
                     .computeIfAbsent(chunk.tableId(), _ -> new StagedTable(tasks, table, List.of()))
-                    .appendChunk(table, chunk.updates(), timestamp);
+                    .appendChunk(table, chunk.updates());
         }
     }
 

@@ -126,7 +126,7 @@ public final class PartitionReplica implements AutoCloseable {
                 entry.previousTimestamp());
         for (LogEntry.Section section : entry.sections()) {
             if (section.partition() == partition) {
-                LogFormat.decodeSection(section.data()).forEach(record -> applyRecord(record, entry.lastTimestamp()));
+                LogFormat.decodeSection(section.data()).forEach(this::applyRecord);
                 checkpointer.recordAppliedBytes(section.data().getLength());
             }
         }
@@ -186,7 +186,7 @@ public final class PartitionReplica implements AutoCloseable {
         }
     }
 
-    private void applyRecord(PartitionRecord record, long entryTimestamp) {
+    private void applyRecord(PartitionRecord record) {
         switch (record) {
             case PartitionRecord.Changes changes -> {
                 StoredTable table = tables.findWrittenTable(changes.tableId());
@@ -194,7 +194,7 @@ public final class PartitionReplica implements AutoCloseable {
                     table.applyChanges(changes.changes(), changes.timestamp());
                 }
             }
-            case PartitionRecord.Chunk chunk -> stages.appendChunk(chunk, entryTimestamp);
+            case PartitionRecord.Chunk chunk -> stages.appendChunk(chunk);
         }
     }
 

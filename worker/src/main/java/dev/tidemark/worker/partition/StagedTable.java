@@ -28,7 +28,6 @@ final class StagedTable {
     private final List<Bytes> pendingChunks = new ArrayList<>();
     private StoredTable table;
     private long pendingBytes;
-    private long lastChunkTimestamp;
     private boolean merging;
     private boolean closed;
 
@@ -38,11 +37,10 @@ final class StagedTable {
         restoredBatches.forEach(batch -> batches.add(CompletableFuture.completedFuture(batch)));
     }
 
-    synchronized void appendChunk(StoredTable currentTable, Bytes updates, long timestamp) {
+    synchronized void appendChunk(StoredTable currentTable, Bytes updates) {
         table = currentTable;
         pendingChunks.add(updates);
         pendingBytes += updates.getLength();
-        lastChunkTimestamp = timestamp;
         if (pendingBytes >= BATCH_BYTES) {
             sortPendingChunks();
         }
@@ -87,7 +85,6 @@ final class StagedTable {
         }
         List<Bytes> chunks = List.copyOf(pendingChunks);
         StoredTable target = table;
-        long timestamp = lastChunkTimestamp;
         Runnable releaseMemory = tasks.pools().reserveChunkMemory(pendingBytes);
         pendingChunks.clear();
         pendingBytes = 0;
@@ -96,7 +93,7 @@ final class StagedTable {
             for (Bytes chunk : chunks) {
                 LogFormat.readUpdates(chunk, (row, diff) -> updates.add(target.createUpdate(row, diff)));
             }
-            return DeltaBatch.write(tasks.directory(), target.getDeltaTargets(), updates, timestamp);
+            return DeltaBatch.write(tasks.directory(), target.getDeltaTargets(), updates);
         });
         batch.whenComplete((_, _) -> releaseMemory.run());
         batches.add(batch);

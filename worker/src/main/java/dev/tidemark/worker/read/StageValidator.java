@@ -1,6 +1,7 @@
 package dev.tidemark.worker.read;
 
 import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.worker.partition.PartitionReplica;
@@ -21,16 +22,19 @@ final class StageValidator {
     private final StoredTable table;
     private final Snapshot storedRows;
     private final DeltaLayer stage;
-    private final List<DeltaBatch> batches;
+    private final List<Bytes> stagedKeys;
     private final long afterTimestamp;
     private @Nullable Row duplicate;
 
-    private StageValidator(StoredTable table, List<DeltaBatch> batches, long afterTimestamp, long timestamp) {
+    private StageValidator(StoredTable table, List<DeltaBatch> batches, WorkerProtocol.ValidateStage request) {
         this.table = table;
-        this.storedRows = table.getKeyspace().openSnapshot(timestamp);
-        this.stage = sumBatches(batches);
-        this.batches = batches;
-        this.afterTimestamp = afterTimestamp;
+        this.storedRows = table.getKeyspace().openSnapshot(request.timestamp());
+        this.stage = new DeltaLayer(
+                Objects.requireNonNull(DeltaBatch.collectRuns(batches, table.getId())),
+                table.getKeyspace().getOptions(),
+                0);
+        this.stagedKeys = request.stagedKeys();
+        this.afterTimestamp = request.afterTimestamp();
     }
 
     /** Answers {@code request}, after waiting until the chunks are sorted. The caller must hold a pin. */
@@ -40,8 +44,7 @@ final class StageValidator {
                 replica.captureStage(request.stageId()).get(request.tableId());
         Row duplicate = table == null || table.isAdditive() || batches == null
                 ? null
-                : new StageValidator(table, batches.join(), request.afterTimestamp(), request.timestamp())
-                        .findDuplicate(replica);
+                : new StageValidator(table, batches.join(), request).findDuplicate(replica);
         List<Update> updates = duplicate == null ? List.of() : List.of(new Update(duplicate, 1));
         return new WorkerProtocol.Rows(updates, List.of(), List.of(), 0);
     }
@@ -62,14 +65,7 @@ final class StageValidator {
     }
 
     private void checkChangedKeys() {
-        List<DeltaBatch> newBatches = batches.stream()
-                .filter(batch -> batch.timestamp() > afterTimestamp)
-                .toList();
-        // Deltas that cancel among the new batches leave the sum of their key as it was when it was last checked.
-        Cursor newKeys = sumBatches(newBatches).openDeltaCursor();
-        for (boolean found = newKeys.seek(new byte[0]); found && duplicate == null; found = newKeys.next()) {
-            checkKey(newKeys.copyKey());
-        }
+        stagedKeys.forEach(key -> checkKey(key.getArray()));
         byte[] start = ChangeHistory.encodePosition(afterTimestamp + 1, new byte[0]);
         table.getHistory().scan(start, storedRows.getTimestamp(), change -> {
             checkKey(ChangeHistory.getPrimaryKey(change));
@@ -93,12 +89,5 @@ final class StageValidator {
                 }
             });
         }
-    }
-
-    private DeltaLayer sumBatches(List<DeltaBatch> inputs) {
-        return new DeltaLayer(
-                Objects.requireNonNull(DeltaBatch.collectRuns(inputs, table.getId())),
-                table.getKeyspace().getOptions(),
-                0);
     }
 }

@@ -14,16 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The deltas that some updates of a table cause, as one run for each target keyspace.
  *
- * @param timestamp the log timestamp of the last of those updates
  * @param level how many merges the updates have been through
  * @param runs by the id of their {@link DeltaTarget}; the holder of the batch owns them
  */
-public record DeltaBatch(long timestamp, int level, Map<Integer, Run> runs) {
+public record DeltaBatch(int level, Map<Integer, Run> runs) {
     private static final int MERGE_WIDTH = 8;
 
     /** Sorts the deltas of {@code updates} into new runs. */
-    public static DeltaBatch write(
-            RunDirectory directory, List<DeltaTarget> targets, List<KeyedUpdate> updates, long timestamp) {
+    public static DeltaBatch write(RunDirectory directory, List<DeltaTarget> targets, List<KeyedUpdate> updates) {
         Map<Integer, Run> runs = new HashMap<>();
         for (DeltaTarget target : targets) {
             DeltaBuffer deltas = new DeltaBuffer(updates.size());
@@ -32,7 +30,7 @@ public record DeltaBatch(long timestamp, int level, Map<Integer, Run> runs) {
                     target.getId(),
                     DeltaRuns.writeBuffer(directory, target.getKeyspace().getOptions(), deltas));
         }
-        return new DeltaBatch(timestamp, 0, runs);
+        return new DeltaBatch(0, runs);
     }
 
     /** Returns batches of one level that should be merged, or none. This keeps the number of batches logarithmic. */
@@ -54,8 +52,7 @@ public record DeltaBatch(long timestamp, int level, Map<Integer, Run> runs) {
                         DeltaRuns.merge(directory, target.getKeyspace().getOptions(), inputRuns));
             }
         }
-        long timestamp = inputs.stream().mapToLong(DeltaBatch::timestamp).max().orElseThrow();
-        return new DeltaBatch(timestamp, inputs.getFirst().level() + 1, runs);
+        return new DeltaBatch(inputs.getFirst().level() + 1, runs);
     }
 
     /** Returns the run of each batch for {@code targetId}, or null if one was written before that target existed. */

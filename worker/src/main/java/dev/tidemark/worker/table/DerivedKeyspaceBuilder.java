@@ -57,7 +57,7 @@ public final class DerivedKeyspaceBuilder implements Runnable {
 
     private void addBatch(List<KeyedUpdate> updates) {
         directory.checkOpen();
-        batches.add(DeltaBatch.write(directory, List.of(target), updates, rows.getTimestamp()));
+        batches.add(DeltaBatch.write(directory, List.of(target), updates));
         updates.clear();
         List<DeltaBatch> inputs = DeltaBatch.selectMergeInputs(batches);
         if (!inputs.isEmpty()) {

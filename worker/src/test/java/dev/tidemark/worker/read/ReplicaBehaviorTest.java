@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -192,7 +193,7 @@ class ReplicaBehaviorTest {
 
         log.addChunk(STAGE_ID, ITEMS, List.of(new Update(Row.of((long) ROW_COUNT, 0L, 0L, ""), 1)));
         applyEntry();
-        assertThat(findDuplicateIds(validated)).containsExactly((long) ROW_COUNT);
+        assertThat(findDuplicateIds(validated, ROW_COUNT)).containsExactly((long) ROW_COUNT);
 
         log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(ROW_COUNT, ROW_COUNT + 1, -1));
         validated = applyEntry();
@@ -205,6 +206,23 @@ class ReplicaBehaviorTest {
     }
 
     @Test
+    void validationChecksKeyWhoseLaterChunkCancelsAnEarlierOne() {
+        Row stagedRow = Row.of((long) ROW_COUNT, 0L, 0L, "");
+        log.addChunk(STAGE_ID, ITEMS, List.of(new Update(stagedRow, 1)));
+        applyEntry(new ControlRecord.StageOpened(STAGE_ID, 1));
+        assertThat(findDuplicateIds(0)).isEmpty();
+
+        // Another replica validates at this timestamp, so this one sums the retraction with the next chunk.
+        log.addChunk(STAGE_ID, ITEMS, List.of(new Update(stagedRow, -1)));
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(ROW_COUNT, ROW_COUNT + 1));
+        long validated = applyEntry();
+
+        log.addChunk(STAGE_ID, ITEMS, List.of(new Update(stagedRow, 1)));
+        applyEntry();
+        assertThat(findDuplicateIds(validated, ROW_COUNT)).containsExactly((long) ROW_COUNT);
+    }
+
+    @Test
     void staleRetractionIsRejected() {
         log.addChanges(ITEMS_ID, TestSchema.createDeletions(0, 1));
         applyEntry();
@@ -212,9 +230,16 @@ class ReplicaBehaviorTest {
         assertThatThrownBy(this::applyEntry).hasMessageContaining("not the stored row");
     }
 
-    private List<Long> findDuplicateIds(long afterTimestamp) {
+    private List<Long> findDuplicateIds(long afterTimestamp, long... stagedIds) {
         long last = log.getLastTimestamp();
-        var request = new WorkerProtocol.ValidateStage(STAGE_ID, 0, afterTimestamp, last, last, ITEMS_ID);
+        var request = new WorkerProtocol.ValidateStage(
+                STAGE_ID,
+                0,
+                afterTimestamp,
+                last,
+                last,
+                ITEMS_ID,
+                Arrays.stream(stagedIds).mapToObj(KeyCodec::encode).toList());
         return StageValidator.validate(replica.getReplica(), request).updates().stream()
                 .map(update -> update.row().getLong(0))
                 .toList();

@@ -1,0 +1,95 @@
+package dev.tidemark.gateway.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlState;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Single situations of the commit path, in simulated time. */
+class CommitScenarioTest {
+    private static final RequestLimits LIMITS = new RequestLimits(8, 1 << 20, 256);
+    private static final TransactionId REQUEST_ID = new TransactionId.Request("resubmitted");
+
+    private final SimulatedPlatform platform = new SimulatedPlatform(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(platform, 1 << 20);
+    private final SimulatedClient client = createClient("client");
+
+    @BeforeEach
+    void createTables() {
+        runToCompletion(() -> LedgerModel.SCHEMA.forEach(client::executeDdl));
+    }
+
+    @Test
+    void firstReservationOutlastsSlowCatchUp() {
+        runToCompletion(() -> client.executeWrite("INSERT INTO audit SELECT n, 0 FROM generate_series(1, 40) AS n"));
+        cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        AtomicBoolean isFinished = new AtomicBoolean();
+        for (int index = 0; index < 8; index++) {
+            SimulatedClient writer = createClient("writer" + index);
+            platform.runInBackground(() -> {
+                writer.connect();
+                while (!isFinished.get()) {
+                    writer.executeWrite(
+                            "INSERT INTO holds VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET account_id = holds.account_id + 1");
+                }
+            });
+        }
+        runToCompletion(() -> {
+            CommitReport report =
+                    client.executeWrite("INSERT INTO holds SELECT branch, 0 FROM audit ON CONFLICT (id) DO NOTHING");
+            isFinished.set(true);
+            assertThat(report.error()).isNull();
+            assertThat(report.statistics().reservationCount()).isEqualTo(1);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO holds VALUES (2, 3)",
+                "INSERT INTO holds VALUES (2, 3) RETURNING id, account_id",
+                "INSERT INTO holds VALUES (2, 3) RETURNING date '2027-01-01'",
+                "INSERT INTO missing VALUES (2, 3) RETURNING id"
+            })
+    void resubmissionWithOtherResultColumnsIsRefused(String sql) {
+        runToCompletion(() -> {
+            CommitReport first = client.executeWrite("INSERT INTO holds VALUES (1, 2) RETURNING id", REQUEST_ID);
+            CommitReport second = client.executeWrite(sql, REQUEST_ID);
+            assertThat(second.error().state()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+            assertThat(second.error().message())
+                    .contains("already committed at timestamp "
+                            + first.timestamps().getFirst());
+        });
+    }
+
+    @Test
+    void closedCoordinatorStopsDroppingItsStage() {
+        runToCompletion(() -> {
+            Transaction transaction =
+                    client.bufferWrite("INSERT INTO audit SELECT n, 0 FROM generate_series(1, 40) AS n");
+            assertThat(cluster.getState().stages()).hasSize(1);
+            cluster.setFaultProbability(1);
+            transaction.close();
+            platform.sleep(TimeUnit.SECONDS.toNanos(1), new Cancellation());
+            client.closeCoordinator();
+        });
+    }
+
+    private SimulatedClient createClient(String name) {
+        return new SimulatedClient(name, platform, cluster, LIMITS, new SimulatedHistory());
+    }
+
+    /** Fails unless {@code task} and all background work end within a minute of simulated time. */
+    private void runToCompletion(Runnable task) {
+        platform.runInBackground(task);
+        platform.runUntilIdle(TimeUnit.MINUTES.toNanos(1));
+    }
+}
