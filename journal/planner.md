@@ -64,8 +64,8 @@ as a DISTINCT, which is what `WHERE id IN (SELECT ... LIMIT n)` needs.
 The plan tests showed one gap: a selective EXISTS with an extra inequality scanned the outer table. It now also drives the
 join through a copy that has only the equalities.
 
-Bounds for `timestamp_column < now()` are derived with the zone offsets three days either side. The comparison test of
-this disagreed with PostgreSQL by one row inside a daylight saving gap; with its index scans turned off, PostgreSQL gives
+Bounds for `timestamp_column < now()` were at first derived both here and in operator resolution; only the latter remains. The comparison test of
+these bounds disagreed with PostgreSQL by one row inside a daylight saving gap; with its index scans turned off, PostgreSQL gives
 our answer.
 
 ## Grammar

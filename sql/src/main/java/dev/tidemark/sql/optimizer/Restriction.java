@@ -86,8 +86,6 @@ sealed interface Restriction {
         for (Expression predicate : predicates) {
             if (match(predicate) instanceof Restriction restriction) {
                 restrictions.add(restriction);
-            } else if (predicate instanceof Comparison comparison) {
-                restrictions.addAll(TemporalBounds.deriveBounds(comparison));
             } else if (predicate instanceof Expression.Or or) {
                 restrictions.addAll(deriveFromDisjuncts(or.operands()));
             }
