@@ -240,6 +240,11 @@ final class SimulatedClient {
                     isAcknowledged && !steps.isEmpty() ? results.subList(startIndex, index + 1) : null);
             startIndex = index + 1;
         }
+        if (startIndex > 0 && !steps.isEmpty()) {
+            assertThat(steps.get(startIndex - 1).commitPoint())
+                    .as("the committed statements end at a commit point")
+                    .isTrue();
+        }
         if (error == null) {
             assertThat(startIndex).as("committed statements").isEqualTo(operations.size());
             resubmitIfNamed(steps, report, results);
