@@ -7,6 +7,8 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,8 +27,13 @@ public final class Overlay {
         if (effects.size() == 1) {
             return effects.getFirst().changes();
         }
+        List<TableChanges> tables = new ArrayList<>();
+        effects.forEach(effect -> tables.addAll(effect.changes()));
+        if (hasDistinctTables(tables)) {
+            return tables;
+        }
         Overlay overlay = new Overlay();
-        effects.forEach(effect -> overlay.apply(effect.changes()));
+        overlay.apply(tables);
         List<TableChanges> result = new ArrayList<>(overlay.additiveChanges);
         overlay.changesByTable.forEach(
                 (tableId, changes) -> result.add(new TableChanges(tableId, false, new ArrayList<>(changes.values()))));
@@ -68,6 +75,11 @@ public final class Overlay {
             }
         }
         return updates;
+    }
+
+    private static boolean hasDistinctTables(List<TableChanges> tables) {
+        IntSet tableIds = new IntOpenHashSet(2);
+        return tables.stream().allMatch(table -> tableIds.add(table.tableId()));
     }
 
     private static @Nullable RowChange compose(RowChange earlier, RowChange later) {

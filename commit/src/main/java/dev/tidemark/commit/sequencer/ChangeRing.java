@@ -1,10 +1,12 @@
 package dev.tidemark.commit.sequencer;
 
+import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -81,22 +83,47 @@ final class ChangeRing {
         return nextSequence++;
     }
 
-    /** Returns whether the ring holds the change {@code sequence}, and its timestamp is after {@code afterTimestamp}. */
-    boolean isAfter(long sequence, long afterTimestamp) {
-        return sequence >= oldestSequence && timestamps[getSlot(sequence)] > afterTimestamp;
+    long getNewestSequence() {
+        return nextSequence - 1;
     }
 
-    long getPreviousInTable(long sequence) {
-        return previousInTable[getSlot(sequence)];
+    /** Returns the lowest sequence from which on all changes are in the ring and later than {@code afterTimestamp}. */
+    long findFirstSequenceAfter(long afterTimestamp) {
+        // Most reads are recent, so the search starts at the newest changes, which are in the processor's cache.
+        long distance = 1;
+        while (isAfter(nextSequence - distance, afterTimestamp)) {
+            distance *= 2;
+        }
+        long sequence = nextSequence;
+        for (distance /= 2; distance > 0; distance /= 2) {
+            sequence -= isAfter(sequence - distance, afterTimestamp) ? distance : 0;
+        }
+        return sequence;
     }
 
-    /** Returns the net change of {@code key} after {@code afterTimestamp}, or null if the ring holds none. */
+    /**
+     * Returns a table's changes from its {@code newestSequence} back to {@code minSequence}, which must be in the ring.
+     *
+     * @throws TooLargeException if they are more than {@code maxCount}
+     */
+    LongArrayList listTableChanges(long minSequence, long newestSequence, int maxCount) {
+        LongArrayList sequences = new LongArrayList();
+        for (long sequence = newestSequence; sequence >= minSequence; sequence = previousInTable[getSlot(sequence)]) {
+            if (sequences.size() == maxCount) {
+                throw new TooLargeException();
+            }
+            sequences.add(sequence);
+        }
+        return sequences;
+    }
+
+    /** Returns the net change of {@code key} from {@code minSequence} on, which must be in the ring, or null. */
     @Nullable
-    RowChange findChange(int tableId, Bytes key, long afterTimestamp) {
+    RowChange findChange(int tableId, Bytes key, long minSequence) {
         long newest = NONE;
         long oldest = NONE;
         for (long sequence = newestInBucket[getBucket(tableId, key)];
-                isAfter(sequence, afterTimestamp);
+                sequence >= minSequence;
                 sequence = previousInBucket[getSlot(sequence)]) {
             if (hasKey(sequence, tableId, key)) {
                 newest = Math.max(newest, sequence);
@@ -121,8 +148,12 @@ final class ChangeRing {
         return slotMask + 1;
     }
 
-    /** Returns an index below {@link #getSlotCount} that no other change in the ring has. */
-    int getSlot(long sequence) {
+    /** Returns whether the ring holds the change {@code sequence}, and its timestamp is after {@code afterTimestamp}. */
+    boolean isAfter(long sequence, long afterTimestamp) {
+        return sequence >= oldestSequence && timestamps[getSlot(sequence)] > afterTimestamp;
+    }
+
+    private int getSlot(long sequence) {
         return (int) sequence & slotMask;
     }
 

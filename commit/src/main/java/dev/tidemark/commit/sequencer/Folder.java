@@ -37,6 +37,15 @@ final class Folder {
     private static final Logger LOGGER = LoggerFactory.getLogger(Folder.class);
     private static final int MAX_CACHED_PLAN_BYTES = 4 << 20;
 
+    /** The changes that one read may examine, which takes a few milliseconds. */
+    private static final int MAX_DECODED_COUNT = 16_384;
+
+    /**
+     * The same for a request that asks for a reservation. That does not defer the changes outside its reads, so on a table with
+     * heavy ingest the request would exceed the lower limit in every attempt.
+     */
+    private static final int MAX_RETRY_DECODED_COUNT = 16 * MAX_DECODED_COUNT;
+
     private final Tail tail;
     private final ContentionTracker contention;
     private final Cache<PlanKey, ExecutablePlan> plans = Caffeine.newBuilder()
@@ -99,10 +108,14 @@ final class Folder {
         }
     }
 
+    private static int getDecodingLimit(CommitRequest request) {
+        return request.reservation() == null ? MAX_DECODED_COUNT : MAX_RETRY_DECODED_COUNT;
+    }
+
     private boolean hasConflict(List<ReadSpec> specs, CommitRequest request, Catalog catalog) {
         for (ReadSpec spec : specs) {
             TableDefinition table = catalog.getTable(spec.tableId());
-            List<Update> updates = tail.select(spec, table, request.readTimestamp());
+            List<Update> updates = tail.select(spec, table, request.readTimestamp(), getDecodingLimit(request));
             if (!updates.isEmpty()) {
                 contention.recordConflict(table, updates.getFirst().row());
                 return true;
@@ -112,7 +125,7 @@ final class Folder {
     }
 
     private @Nullable Result reevaluate(CommitRequest request, Catalog catalog, long timestamp) {
-        TailHost host = new TailHost(tail, catalog);
+        TailHost host = new TailHost(tail, catalog, getDecodingLimit(request));
         WorkingSet workingSet = WorkingSet.of(request.reads().carried());
         workingSet.advance(host, request.readTimestamp(), timestamp);
         try (LiveTransaction transaction = new LiveTransaction(host, catalog, timestamp, workingSet, true)) {
@@ -147,7 +160,7 @@ final class Folder {
         CommitRequest.StatementRequest statement = request.statements().getFirst();
         CommitRequest.Program program = Objects.requireNonNull(statement.program());
         ExecutablePlan plan = getPlan(program, state.catalog());
-        TailHost host = new TailHost(tail, state.catalog());
+        TailHost host = new TailHost(tail, state.catalog(), getDecodingLimit(request));
         List<Update> outputs = new ArrayList<>();
         try (Dataflow dataflow =
                 plan.getDataflow().resume(host.createEnvironment(program.context()), request.readTimestamp())) {

@@ -8,32 +8,32 @@ import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The most recent changes, including those that are still being replicated, bounded in bytes.
  *
- * <p>A read by primary key costs one hash look-up per key. Any other read scans the table's changes since its timestamp,
- * which are few for a request that is nearly caught up. A read that the tail cannot answer throws {@link TooLargeException}.
+ * <p>An equality read costs one hash look-up per key. Any other read scans the table's changes since its timestamp, which
+ * are few for a request that is nearly caught up. A read that the tail cannot answer throws {@link TooLargeException}.
  */
 final class Tail {
-    /** Bounds the time for which one read can delay other commits. */
-    private static final int MAX_SCANNED_COUNT = 16_384;
+    private static final int MAX_INDEX_COUNT = 16;
+    /** The slots of the ring for each slot of a {@link ColumnIndex}. */
+    private static final int INDEX_SIZE_DIVISOR = 4;
+    /** Scanning fewer changes is cheaper than keeping an index for them. */
+    private static final int MIN_INDEXED_CHANGE_COUNT = 8;
 
     private static final int MAX_STAGED_COMMIT_COUNT = 64;
 
@@ -41,28 +41,20 @@ final class Tail {
     private final long startTimestamp;
     private final ChangeRing ring;
 
-    /** Numbers the lists of columns that equality reads have used, from 1. */
-    private final Map<List<Integer>, Integer> columnListIds = new HashMap<>();
+    /** The least recently used comes first. */
+    private final LinkedHashMap<IndexKey, ColumnIndex> indexes = new LinkedHashMap<>();
 
-    /** Per slot of the ring, the columns whose key hashes the first scan by those columns computed for later ones. */
-    private final int[] hashedColumnListIds;
-
-    private final int[] oldKeyHashes;
-    private final int[] newKeyHashes;
+    private record IndexKey(int tableId, List<Integer> columns) {}
 
     Tail(long startTimestamp, long maxBytes) {
         this.startTimestamp = startTimestamp;
         ring = new ChangeRing(maxBytes, this::invalidate);
-        hashedColumnListIds = new int[ring.getSlotCount()];
-        oldKeyHashes = new int[ring.getSlotCount()];
-        newKeyHashes = new int[ring.getSlotCount()];
     }
 
     void append(long timestamp, TableChanges changes) {
         TableTail table = getTable(changes.tableId());
         for (RowChange change : changes.changes()) {
             table.newestSequence = ring.append(changes.tableId(), timestamp, change, table.newestSequence);
-            hashedColumnListIds[ring.getSlot(table.newestSequence)] = 0;
         }
     }
 
@@ -87,11 +79,15 @@ final class Tail {
     /** Returns whether the row with {@code key} may have changed after {@code afterTimestamp}. */
     boolean mayHaveChanged(int tableId, Bytes key, long afterTimestamp) {
         return getTable(tableId).lacksChanges(afterTimestamp, bounds -> bounds.contains(key))
-                || ring.findChange(tableId, key, afterTimestamp) != null;
+                || ring.findChange(tableId, key, ring.findFirstSequenceAfter(afterTimestamp)) != null;
     }
 
-    /** Returns the retractions and insertions after {@code afterTimestamp} that {@code spec} selects, ignoring its reduction. */
-    List<Update> select(ReadSpec spec, TableDefinition definition, long afterTimestamp) {
+    /**
+     * Returns the retractions and insertions after {@code afterTimestamp} that {@code spec} selects, ignoring its reduction.
+     *
+     * @param maxDecodedCount bounds the changes that it examines, and so the time for which it delays other commits
+     */
+    List<Update> select(ReadSpec spec, TableDefinition definition, long afterTimestamp, int maxDecodedCount) {
         TableTail table = getTable(spec.tableId());
         if (table.lacksChanges(
                 afterTimestamp, bounds -> bounds.mayOverlap(spec.condition(), definition.primaryKey()))) {
@@ -100,15 +96,25 @@ final class Tail {
         if (!ring.isAfter(table.newestSequence, afterTimestamp)) {
             return List.of();
         }
+        long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
         Set<Bytes> keys = Updates.findPrimaryKeys(spec, definition);
-        return keys == null ? scan(table, spec, afterTimestamp) : lookUp(spec, keys, afterTimestamp);
+        if (keys != null) {
+            return lookUp(spec, keys, minSequence);
+        }
+        LongCollection candidates = findCandidates(spec, minSequence, table.newestSequence, maxDecodedCount);
+        List<Update> updates = new ArrayList<>(0);
+        if (!candidates.isEmpty()) {
+            Predicate<Row> selector = RowSelector.compile(spec)::matches;
+            candidates.forEach((long sequence) -> Updates.addMatches(ring.readChange(sequence), selector, updates));
+        }
+        return updates;
     }
 
-    private List<Update> lookUp(ReadSpec spec, Set<Bytes> keys, long afterTimestamp) {
+    private List<Update> lookUp(ReadSpec spec, Set<Bytes> keys, long minSequence) {
         List<Update> updates = new ArrayList<>(0);
         RowSelector selector = null;
         for (Bytes key : keys) {
-            RowChange change = ring.findChange(spec.tableId(), key, afterTimestamp);
+            RowChange change = ring.findChange(spec.tableId(), key, minSequence);
             if (change != null) {
                 selector = selector == null ? RowSelector.compile(spec) : selector;
                 Updates.addMatches(change, selector::matchesFilter, updates);
@@ -117,44 +123,35 @@ final class Tail {
         return updates;
     }
 
-    private List<Update> scan(TableTail table, ReadSpec spec, long afterTimestamp) {
-        List<Update> updates = new ArrayList<>(0);
-        Predicate<Row> selector = RowSelector.compile(spec)::matches;
-        LongPredicate mayMatch =
-                spec.condition() instanceof KeyCondition.Equal equal ? createHashFilter(equal) : _ -> true;
-        int scannedCount = 0;
-        for (long sequence = table.newestSequence;
-                ring.isAfter(sequence, afterTimestamp);
-                sequence = ring.getPreviousInTable(sequence)) {
-            if (++scannedCount > MAX_SCANNED_COUNT) {
+    /** Returns the sequences of at least the changes that {@code spec} selects. */
+    private LongCollection findCandidates(ReadSpec spec, long minSequence, long newestSequence, int maxCount) {
+        if (!(spec.condition() instanceof KeyCondition.Equal equal)
+                || newestSequence - minSequence < MIN_INDEXED_CHANGE_COUNT) {
+            return ring.listTableChanges(minSequence, newestSequence, maxCount);
+        }
+        ColumnIndex index = getIndex(new IndexKey(spec.tableId(), equal.columns()));
+        index.extend(minSequence, newestSequence, maxCount);
+        LongCollection candidates = new LongLinkedOpenHashSet(0);
+        for (Bytes key : equal.keys()) {
+            index.findChanges(key, minSequence, candidates::add);
+            if (candidates.size() > maxCount) {
                 throw new TooLargeException();
             }
-            if (mayMatch.test(sequence)) {
-                Updates.addMatches(ring.readChange(sequence), selector, updates);
-            }
         }
-        return updates;
+        return candidates;
     }
 
-    /** Returns a test that rejects most changes that {@code condition} does not select, without decoding their rows. */
-    private LongPredicate createHashFilter(KeyCondition.Equal condition) {
-        int columnListId = columnListIds.computeIfAbsent(condition.columns(), _ -> columnListIds.size() + 1);
-        IntOpenHashSet hashes = new IntOpenHashSet(condition.keys().size());
-        condition.keys().forEach(key -> hashes.add(key.hashCode()));
-        return sequence -> {
-            int slot = ring.getSlot(sequence);
-            if (hashedColumnListIds[slot] != columnListId) {
-                RowChange change = ring.readChange(sequence);
-                oldKeyHashes[slot] = hashKey(change.oldRow(), condition.columns());
-                newKeyHashes[slot] = hashKey(change.newRow(), condition.columns());
-                hashedColumnListIds[slot] = columnListId;
-            }
-            return hashes.contains(oldKeyHashes[slot]) || hashes.contains(newKeyHashes[slot]);
-        };
-    }
-
-    private static int hashKey(@Nullable Row row, List<Integer> columns) {
-        return row == null ? 0 : KeyCodec.encodeColumns(row, columns).hashCode();
+    /** Past the limit, it reuses the memory of the least recently used index. */
+    private ColumnIndex getIndex(IndexKey key) {
+        ColumnIndex index = indexes.remove(key);
+        if (index == null) {
+            index = indexes.size() < MAX_INDEX_COUNT
+                    ? new ColumnIndex(ring, Math.ceilDiv(ring.getSlotCount(), INDEX_SIZE_DIVISOR))
+                    : indexes.pollFirstEntry().getValue();
+            index.reset(key.columns());
+        }
+        indexes.putLast(key, index);
+        return index;
     }
 
     private TableTail getTable(int tableId) {

@@ -25,11 +25,13 @@ final class TailHost implements TransactionHost, DataSource {
 
     private final Tail tail;
     private final Catalog catalog;
+    private final int maxDecodedCount;
     private long updateCount;
 
-    TailHost(Tail tail, Catalog catalog) {
+    TailHost(Tail tail, Catalog catalog, int maxDecodedCount) {
         this.tail = tail;
         this.catalog = catalog;
+        this.maxDecodedCount = maxDecodedCount;
     }
 
     /** Returns how many updates {@link #readChanges} has delivered. */
@@ -45,7 +47,7 @@ final class TailHost implements TransactionHost, DataSource {
 
     @Override
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        List<Update> updates = tail.select(spec, catalog.getTable(spec.tableId()), afterTimestamp);
+        List<Update> updates = tail.select(spec, catalog.getTable(spec.tableId()), afterTimestamp, maxDecodedCount);
         updateCount += updates.size();
         return UpdateCursor.of(Updates.accumulate(spec, updates));
     }

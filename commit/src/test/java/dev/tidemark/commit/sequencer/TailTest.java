@@ -25,6 +25,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class TailTest {
+    private static final int MAX_DECODED_COUNT = 1000;
     private static final KeyBounds STAGED_KEYS = new KeyBounds(KeyCodec.encode(10L), KeyCodec.encode(20L));
 
     @Test
@@ -33,7 +34,7 @@ class TailTest {
         tail.invalidateKeys(TABLE.id(), 5, STAGED_KEYS);
         for (ReadSpec spec :
                 List.of(createKeyRead(0, 9), createKeyRead(0, 21), createRangeRead(0, 10), createRangeRead(21, 30))) {
-            assertThat(tail.select(spec, TABLE, 4)).isEmpty();
+            assertThat(tail.select(spec, TABLE, 4, MAX_DECODED_COUNT)).isEmpty();
         }
         for (ReadSpec spec : List.of(
                 createKeyRead(0, 10),
@@ -42,8 +43,9 @@ class TailTest {
                 createRangeRead(0, 11),
                 createRangeRead(20, 30),
                 ReadSpec.of(TABLE.id(), KeyCondition.ALL))) {
-            assertThatThrownBy(() -> tail.select(spec, TABLE, 4)).isInstanceOf(TooLargeException.class);
-            assertThat(tail.select(spec, TABLE, 5)).isEmpty();
+            assertThatThrownBy(() -> tail.select(spec, TABLE, 4, MAX_DECODED_COUNT))
+                    .isInstanceOf(TooLargeException.class);
+            assertThat(tail.select(spec, TABLE, 5, MAX_DECODED_COUNT)).isEmpty();
         }
     }
 
@@ -53,8 +55,10 @@ class TailTest {
         for (int timestamp = 1; timestamp <= 1000; timestamp++) {
             tail.invalidateKeys(TABLE.id(), timestamp, STAGED_KEYS);
         }
-        assertThatThrownBy(() -> tail.select(createKeyRead(0, 9), TABLE, 0)).isInstanceOf(TooLargeException.class);
-        assertThat(tail.select(createKeyRead(0, 9), TABLE, 990)).isEmpty();
+        assertThatThrownBy(() -> tail.select(createKeyRead(0, 9), TABLE, 0, MAX_DECODED_COUNT))
+                .isInstanceOf(TooLargeException.class);
+        assertThat(tail.select(createKeyRead(0, 9), TABLE, 990, MAX_DECODED_COUNT))
+                .isEmpty();
     }
 
     private static ReadSpec createKeyRead(int column, long key) {
@@ -69,8 +73,30 @@ class TailTest {
     /** Rows of up to 4 KB in 4 KB of memory exercise wrap-around, eviction by bytes and by slots, and oversized changes. */
     @Property(seed = "1", tries = 200)
     void answersExactlyOrRefuses(@ForAll long seed) {
-        Random random = new Random(seed);
-        Tail tail = new Tail(0, 4096);
+        assertThat(countExactAnswers(new Tail(0, 4096), new Random(seed))).isBetween(20, 199);
+    }
+
+    /** The index has 64 slots, so it wraps around, and reads both before and after the changes that it holds restart it. */
+    @Property(seed = "1", tries = 200)
+    void answersEveryRecentReadThroughAnIndex(@ForAll long seed) {
+        assertThat(countExactAnswers(new Tail(0, 120 << 10), new Random(seed))).isEqualTo(200);
+    }
+
+    @Test
+    void decodesEachChangeOnceForAllEqualityReads() {
+        Tail tail = new Tail(0, 1 << 20);
+        for (long id = 1; id <= 500; id++) {
+            Row row = Row.of(id, id, "");
+            tail.append(
+                    id, new TableChanges(TABLE.id(), false, List.of(new RowChange(KeyCodec.encode(id), null, row))));
+            assertThat(tail.select(createKeyRead(1, id), TABLE, 0, 10)).containsExactly(new Update(row, 1));
+        }
+        assertThatThrownBy(() -> tail.select(createRangeRead(0, 1), TABLE, 0, 10))
+                .isInstanceOf(TooLargeException.class);
+    }
+
+    /** Appends 200 changes, compares a random read after each with a model, and returns how many were not refused. */
+    private static int countExactAnswers(Tail tail, Random random) {
         List<Map<Long, Row>> states = new ArrayList<>(List.of(Map.of()));
         int answeredCount = 0;
         for (int timestamp = 1; timestamp <= 200; timestamp++) {
@@ -94,13 +120,14 @@ class TailTest {
                     .filter(condition::matches)
                     .forEach(match -> expected.add(new Update(match, -1)));
             try {
-                assertThat(Updates.consolidate(tail.select(ReadSpec.of(TABLE.id(), condition), TABLE, afterTimestamp)))
+                assertThat(Updates.consolidate(tail.select(
+                                ReadSpec.of(TABLE.id(), condition), TABLE, afterTimestamp, MAX_DECODED_COUNT)))
                         .containsExactlyInAnyOrderElementsOf(Updates.consolidate(expected));
                 answeredCount++;
             } catch (TooLargeException e) {
                 assertThat(afterTimestamp).isLessThan(timestamp);
             }
         }
-        assertThat(answeredCount).isBetween(20, 199);
+        return answeredCount;
     }
 }

@@ -1,0 +1,116 @@
+package dev.tidemark.commit.sequencer;
+
+import dev.tidemark.commit.change.TooLargeException;
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.KeyCodec;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the recent changes of one table by the hash of some columns, so that an equality read does not scan them all.
+ *
+ * <p>Reads fill it on demand, with the changes since their timestamp. Each change is thus decoded once however many reads
+ * follow, and not at all if none does. Like {@link ChangeRing}, it links entries backward in time and never removes them.
+ */
+final class ColumnIndex {
+    private final ChangeRing ring;
+    private final int slotMask;
+    private final long[] sequences;
+    private final int[] hashes;
+    private final long[] previousInBucket;
+    private final long[] newestInBucket;
+    private List<Integer> columns = List.of();
+    private long oldestEntry = 1;
+    private long nextEntry = 1;
+
+    /** The index holds the table's changes from this sequence to {@link #lastSequence}, both inclusive. */
+    private long firstSequence = Long.MAX_VALUE;
+
+    private long lastSequence = ChangeRing.NONE;
+
+    /** {@code slotCount} must be a power of two. A change takes a second slot if it alters the indexed columns. */
+    ColumnIndex(ChangeRing ring, int slotCount) {
+        this.ring = ring;
+        slotMask = slotCount - 1;
+        sequences = new long[slotCount];
+        hashes = new int[slotCount];
+        previousInBucket = new long[slotCount];
+        newestInBucket = new long[slotCount];
+    }
+
+    /** Empties the index, and makes it an index of {@code newColumns}. */
+    void reset(List<Integer> newColumns) {
+        columns = newColumns;
+        firstSequence = Long.MAX_VALUE;
+    }
+
+    /**
+     * Makes the index hold the table's changes from {@code minSequence} to {@code newestSequence}.
+     *
+     * @throws TooLargeException if that takes more than {@code maxAddedCount} new changes, or they do not fit
+     */
+    void extend(long minSequence, long newestSequence, int maxAddedCount) {
+        boolean continues = firstSequence <= minSequence && minSequence <= lastSequence + 1;
+        LongArrayList added =
+                ring.listTableChanges(continues ? lastSequence + 1 : minSequence, newestSequence, maxAddedCount);
+        if (!continues) {
+            oldestEntry = nextEntry;
+            firstSequence = minSequence;
+        }
+        for (int index = added.size() - 1; index >= 0; index--) {
+            addChange(added.getLong(index));
+        }
+        lastSequence = ring.getNewestSequence();
+        if (firstSequence > minSequence) {
+            throw new TooLargeException();
+        }
+    }
+
+    /** Passes each change from {@code minSequence} on that may have {@code key} before or after it to {@code consumer}. */
+    void findChanges(Bytes key, long minSequence, LongConsumer consumer) {
+        int hash = key.hashCode();
+        for (long entry = newestInBucket[hash & slotMask];
+                entry >= oldestEntry && sequences[getSlot(entry)] >= minSequence;
+                entry = previousInBucket[getSlot(entry)]) {
+            if (hashes[getSlot(entry)] == hash) {
+                consumer.accept(sequences[getSlot(entry)]);
+            }
+        }
+    }
+
+    private void addChange(long sequence) {
+        RowChange change = ring.readChange(sequence);
+        Bytes oldKey = encodeKey(change.oldRow());
+        Bytes newKey = encodeKey(change.newRow());
+        if (oldKey != null) {
+            addEntry(sequence, oldKey.hashCode());
+        }
+        if (newKey != null && !newKey.equals(oldKey)) {
+            addEntry(sequence, newKey.hashCode());
+        }
+    }
+
+    private void addEntry(long sequence, int hash) {
+        int slot = getSlot(nextEntry);
+        if (nextEntry - oldestEntry > slotMask) {
+            firstSequence = sequences[slot] + 1;
+            oldestEntry++;
+        }
+        sequences[slot] = sequence;
+        hashes[slot] = hash;
+        previousInBucket[slot] = newestInBucket[hash & slotMask];
+        newestInBucket[hash & slotMask] = nextEntry++;
+    }
+
+    private @Nullable Bytes encodeKey(@Nullable Row row) {
+        return row == null ? null : KeyCodec.encodeColumns(row, columns);
+    }
+
+    private int getSlot(long entry) {
+        return (int) entry & slotMask;
+    }
+}
