@@ -62,12 +62,13 @@ public final class Updates {
                 : null;
     }
 
+    /** Sums the rows with identical keys. Like an {@link Accumulator}, it keeps apart 1.0 and 1.00. */
     static List<Update> sumAdditiveRows(List<Update> updates, int keyWidth) {
-        Map<Bytes, Row> rowsByKey = new LinkedHashMap<>();
+        Map<Row, Row> rowsByKey = new LinkedHashMap<>();
         for (Update update : updates) {
             Row row = update.row();
             rowsByKey.merge(
-                    KeyCodec.encodeRow(row.slice(0, keyWidth)),
+                    row.slice(0, keyWidth),
                     row,
                     (left, right) -> AdditiveRows.add(left, right, keyWidth));
         }
