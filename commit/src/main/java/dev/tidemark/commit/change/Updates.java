@@ -5,7 +5,6 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -67,10 +66,7 @@ public final class Updates {
         Map<Row, Row> rowsByKey = new LinkedHashMap<>();
         for (Update update : updates) {
             Row row = update.row();
-            rowsByKey.merge(
-                    row.slice(0, keyWidth),
-                    row,
-                    (left, right) -> AdditiveRows.add(left, right, keyWidth));
+            rowsByKey.merge(row.slice(0, keyWidth), row, (left, right) -> AdditiveRows.add(left, right, keyWidth));
         }
         return rowsByKey.values().stream().map(row -> new Update(row, 1)).toList();
     }

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class UpdatesTest {
     @Test
     void additiveRowTakesTheKeyThatReplacesAnEqualOne() {
-        List<Update> updates = List.of(createAdditiveRow("1.0", 1), createAdditiveRow("1.00", 1), createAdditiveRow("1.0", -1));
+        List<Update> updates =
+                List.of(createAdditiveRow("1.0", 1), createAdditiveRow("1.00", 1), createAdditiveRow("1.0", -1));
         assertThat(Updates.sumAdditiveRows(updates, 1)).containsExactly(createAdditiveRow("1.00", 1));
     }
 
