@@ -29,7 +29,7 @@ public final class FeedServer implements AutoCloseable {
 
     private static final int MAX_POLL_COUNT = 4096;
     /** The leader sends further cursors to the followers, which deliver one network hop later. */
-    private static final int MAX_LEADER_CURSOR_COUNT = 12;
+    private static final int MAX_LEADER_CURSOR_COUNT = 6;
 
     private static final int READER_THREAD_COUNT = 4;
 
