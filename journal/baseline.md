@@ -1,0 +1,22 @@
+# The baseline, and the gains against it
+
+The baseline is commit 9280d5d, tagged `baseline`. It was first verified at scale 1 on 9 separate machines with TLS and a
+3 ms network, with a steady correction p50 of about 18 ms and p99 of about 50 ms, and a sweep of 4,997,912 rows in 5.82 s.
+
+The figures below are from the 32-vCPU virtual machine of [docs/performance.md](../docs/performance.md), which has the
+commands.
+
+## Microbenchmarks
+
+Three nodes, JDBC with prepared statements, 1,024 sessions, 2 million rows. Requests per second: the median and the range
+of three runs of 3 s on a warm cluster.
+
+| Work | Baseline | ab8c4db | Ratio of medians |
+|---|---|---|---|
+| Point UPDATE, uniform keys | 65,808 (59,023 to 69,322) | 83,163 (82,078 to 84,393) | 1.26 |
+| Point UPDATE, Zipf | 58,743 (52,679 to 65,237) | 84,556 (84,085 to 86,982) | 1.44 |
+| Point reads | 148,077 (90,115 to 151,199) | 163,142 (154,255 to 166,178) | 1.10 |
+
+These ratios probably overstate the gain. The commits ran one after the other instead of alternately, and the baseline's
+vCPUs waited for the host for 8% of their CPU time, against 1%. The baseline also ran an ingest between its repeats, at
+323,000 rows/s (182,000 to 419,000). The later commit's ingest figure is for 256 sessions, so the two are not comparable.
