@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class BatchBuilder {
     private static final int INITIAL_SECTION_BYTES = 1024;
 
-    private final SequencerClock clock;
+    private final TimestampClock clock;
     private final ByteWriter control = new ByteWriter(64);
     private final List<ByteWriter> sections = new ArrayList<>();
     private List<Batch.Reply> replies = new ArrayList<>();
@@ -32,14 +32,14 @@ final class BatchBuilder {
 
     /** Continues the chain at {@code previousTimestamp}, with timestamps above {@code usedTimestamp}. */
     BatchBuilder(SequencerClock clock, long previousTimestamp, long usedTimestamp) {
-        this.clock = clock;
         this.previousTimestamp = previousTimestamp;
         lastTimestamp = Math.max(previousTimestamp, usedTimestamp);
+        this.clock = new TimestampClock(clock, lastTimestamp);
     }
 
     /** Returns a timestamp above all earlier ones, whatever the clock does. Those of one entry are consecutive. */
     long takeTimestamp() {
-        lastTimestamp = hasTimestamp ? lastTimestamp + 1 : Math.max(lastTimestamp + 1, clock.getWallMicros());
+        lastTimestamp = hasTimestamp ? lastTimestamp + 1 : Math.max(lastTimestamp + 1, clock.readMicros());
         hasTimestamp = true;
         return lastTimestamp;
     }

@@ -53,8 +53,8 @@ final class HistoryRecorder {
     }
 
     /**
-     * Draws an AS OF timestamp at or below a request's {@code lowerBound}. It is recent in elapsed time too, because
-     * timestamps barely advance after the leader's clock has jumped backward, while old versions still expire.
+     * Draws an AS OF timestamp at or below a request's {@code lowerBound}. It is never below a timestamp that was
+     * current a few seconds ago, so it follows the initial rows, and its versions are retained whatever clocks do.
      */
     synchronized long drawRecentTimestamp(long lowerBound, RandomGenerator random) {
         if (!anchorAge.isRunning() || anchorAge.elapsed(TimeUnit.MICROSECONDS) > MAX_AS_OF_AGE_MICROS) {
