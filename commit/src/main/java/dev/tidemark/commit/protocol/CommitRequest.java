@@ -101,6 +101,10 @@ public record CommitRequest(
      * Asks for a reservation in case of a mismatch.
      *
      * @param ownerId identifies the attempts of one transaction
+     * @param timeoutMicros 0 to use the owner's current reservation, if any, without asking for another
      */
-    public record ReservationRequest(long ownerId, long timeoutMicros) {}
+    public record ReservationRequest(long ownerId, long timeoutMicros) {
+        /** The sequencer shortens longer timeouts to this. */
+        public static final long MAX_TIMEOUT_MICROS = 500_000;
+    }
 }

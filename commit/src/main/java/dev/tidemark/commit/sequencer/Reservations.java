@@ -1,5 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
+import static dev.tidemark.commit.protocol.CommitRequest.ReservationRequest.MAX_TIMEOUT_MICROS;
+
 import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.protocol.CommitRequest;
@@ -26,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * that defer a commit to 5% of the time, with a burst of 200 ms.
  */
 final class Reservations {
-    static final long MAX_TIMEOUT_MICROS = 500_000;
-
     private static final int MAX_ACTIVE_COUNT = 64;
     /** The time in which the bucket of a table regains one microsecond of wide reservations. */
     private static final int WIDE_REFILL_MICROS = 20;

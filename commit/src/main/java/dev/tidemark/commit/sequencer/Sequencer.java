@@ -206,7 +206,7 @@ public final class Sequencer {
     /** Returns null if the request must wait for its turn to reserve. */
     private @Nullable SequencerResponse handleMismatch(CommitRequest request) {
         CommitRequest.ReservationRequest terms = request.reservation();
-        if (terms == null) {
+        if (terms == null || terms.timeoutMicros() == 0) {
             return createMismatch(false, 0);
         }
         // The commits that the previous reservation deferred go first, or consecutive reservations could starve them.

@@ -30,11 +30,6 @@ final class CommitRound {
 
     private static final int MAX_INITIAL_CATCH_UP_COUNT = 8;
 
-    private static final long MIN_RESERVATION_MICROS = 20_000;
-    /** A reservation lasts through a catch-up and two network calls. One that times out delays commits for no gain. */
-    private static final int RESERVATION_CATCH_UP_FACTOR = 3;
-
-    private static final int MAX_RESERVATION_COUNT = 24;
     private static final int MAX_MISMATCH_COUNT = 1_000;
 
     private final Services services;
@@ -43,11 +38,10 @@ final class CommitRound {
     private final LiveTransaction live;
     private final List<Boundary> boundaries;
     private final @Nullable Catalog newCatalog;
-    private final long ownerId;
+    private final ReservationPolicy reservations;
     private boolean hasCaughtUp;
     private long catchUpStartNanos;
     private int mismatchCount;
-    private int reservationCount;
 
     CommitRound(
             Services services,
@@ -61,7 +55,7 @@ final class CommitRound {
         this.boundaries = boundaries;
         this.newCatalog = newCatalog;
         live = workspace.getLive();
-        ownerId = services.platform().generateRandom();
+        reservations = new ReservationPolicy(services.platform().generateRandom());
         catchUpStartNanos = services.platform().getNanos();
     }
 
@@ -147,21 +141,18 @@ final class CommitRound {
     /** A small transaction is normally folded, so it reserves only after a second mismatch. */
     private CommitRequest.@Nullable ReservationRequest chooseReservation() {
         boolean expectsFolding = live.isSmall() || RequestBuilder.isLinear(live);
-        if (expectsFolding && mismatchCount == 0) {
-            return null;
-        }
-        long catchUpMicros = TimeUnit.NANOSECONDS.toMicros(services.platform().getNanos() - catchUpStartNanos);
-        return new CommitRequest.ReservationRequest(
-                ownerId, (MIN_RESERVATION_MICROS << reservationCount) + RESERVATION_CATCH_UP_FACTOR * catchUpMicros);
+        return expectsFolding && mismatchCount == 0
+                ? null
+                : reservations.createRequest(services.platform().getNanos() - catchUpStartNanos);
     }
 
     private void catchUp(SequencerResponse.Mismatch mismatch) {
         state.setPhase(Progress.Phase.CATCHING_UP);
         if (mismatch.reserved()) {
-            reservationCount++;
+            reservations.recordGrant();
             state.countReservation();
         }
-        if (++mismatchCount > MAX_MISMATCH_COUNT || reservationCount > MAX_RESERVATION_COUNT) {
+        if (++mismatchCount > MAX_MISMATCH_COUNT || reservations.isExhausted()) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
                     "could not serialize access: the statement did not catch up with concurrent writes in "

@@ -6,8 +6,8 @@ import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlState;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,26 +29,20 @@ class CommitScenarioTest {
 
     @Test
     void firstReservationOutlastsSlowCatchUp() {
-        runToCompletion(() -> client.executeWrite("INSERT INTO audit SELECT n, 0 FROM generate_series(1, 40) AS n"));
         cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(10));
-        AtomicBoolean isFinished = new AtomicBoolean();
-        for (int index = 0; index < 8; index++) {
-            SimulatedClient writer = createClient("writer" + index);
-            platform.runInBackground(() -> {
-                writer.connect();
-                while (!isFinished.get()) {
-                    writer.executeWrite(
-                            "INSERT INTO holds VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET account_id = holds.account_id + 1");
-                }
-            });
-        }
-        runToCompletion(() -> {
-            CommitReport report =
-                    client.executeWrite("INSERT INTO holds SELECT branch, 0 FROM audit ON CONFLICT (id) DO NOTHING");
-            isFinished.set(true);
-            assertThat(report.error()).isNull();
-            assertThat(report.statistics().reservationCount()).isEqualTo(1);
+        assertThat(insertUnderContention(() -> {}).reservationCount()).isEqualTo(1);
+    }
+
+    @Test
+    void catchUpLongerThanAnyReservationDoesNotReserve() {
+        cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        CommitReport.Statistics statistics = insertUnderContention(() -> {
+            if (cluster.getMetrics().mismatches().count() >= 3) {
+                cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(10));
+            }
         });
+        assertThat(statistics.attemptCount()).isGreaterThan(3);
+        assertThat(statistics.reservationCount()).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -81,6 +75,27 @@ class CommitScenarioTest {
             platform.sleep(TimeUnit.SECONDS.toNanos(1), new Cancellation());
             client.closeCoordinator();
         });
+    }
+
+    /** Runs a large statement that cannot be folded, while other clients write one of its keys and then call {@code afterWrite}. */
+    private CommitReport.Statistics insertUnderContention(Runnable afterWrite) {
+        runToCompletion(() -> client.executeWrite("INSERT INTO audit SELECT n, 0 FROM generate_series(1, 40) AS n"));
+        CompletableFuture<CommitReport> report = new CompletableFuture<>();
+        for (int index = 0; index < 8; index++) {
+            SimulatedClient writer = createClient("writer" + index);
+            platform.runInBackground(() -> {
+                writer.connect();
+                while (!report.isDone()) {
+                    writer.executeWrite(
+                            "INSERT INTO holds VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET account_id = holds.account_id + 1");
+                    afterWrite.run();
+                }
+            });
+        }
+        runToCompletion(() -> report.complete(
+                client.executeWrite("INSERT INTO holds SELECT branch, 0 FROM audit ON CONFLICT (id) DO NOTHING")));
+        assertThat(report.join().error()).isNull();
+        return report.join().statistics();
     }
 
     private SimulatedClient createClient(String name) {

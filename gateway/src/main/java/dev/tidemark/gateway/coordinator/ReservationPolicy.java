@@ -1,0 +1,47 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.protocol.CommitRequest.ReservationRequest;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the reservations that one round asks for. One that times out delays other commits for no gain, and uses up the
+ * share of its tables, so the timeout follows the duration of the last catch-up. Not thread-safe.
+ */
+final class ReservationPolicy {
+    private static final long MIN_TIMEOUT_MICROS = 20_000;
+    private static final int MAX_GRANTED_COUNT = 24;
+
+    /** A reservation must last through a catch-up and two network calls, all of which vary. */
+    private static final int CATCH_UP_FACTOR = 3;
+
+    /** After this many attempts without a reservation, a slow catch-up is taken to be permanent. */
+    private static final int MAX_SKIPPED_COUNT = 4;
+
+    private final long ownerId;
+    private int grantedCount;
+    private int skippedCount;
+
+    ReservationPolicy(long ownerId) {
+        this.ownerId = ownerId;
+    }
+
+    /** Returns the terms for an attempt whose catch-up took {@code catchUpNanos}. */
+    ReservationRequest createRequest(long catchUpNanos) {
+        long neededMicros = CATCH_UP_FACTOR * TimeUnit.NANOSECONDS.toMicros(catchUpNanos);
+        if (neededMicros > ReservationRequest.MAX_TIMEOUT_MICROS && skippedCount < MAX_SKIPPED_COUNT) {
+            skippedCount++;
+            return new ReservationRequest(ownerId, 0);
+        }
+        return new ReservationRequest(ownerId, (MIN_TIMEOUT_MICROS << grantedCount) + neededMicros);
+    }
+
+    void recordGrant() {
+        grantedCount++;
+        skippedCount = 0;
+    }
+
+    /** Returns whether the round has had so many reservations that it must fail. */
+    boolean isExhausted() {
+        return grantedCount > MAX_GRANTED_COUNT;
+    }
+}
