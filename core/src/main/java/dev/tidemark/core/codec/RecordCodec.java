@@ -18,11 +18,18 @@ import org.jspecify.annotations.Nullable;
  * from the mask reads as null, zero or false, which is how data from before the component existed stays readable.
  */
 final class RecordCodec implements Codec<Object> {
+    private static final MethodHandle ADD_BIT = findStatic("addBit", long.class, long.class, long.class, Object.class);
+    private static final MethodHandle WRITE_MASK = findStatic("writeMask", void.class, ByteWriter.class, long.class);
+    private static final MethodHandle WRITE_COMPONENT =
+            findStatic("writeComponent", void.class, Codec.class, ByteWriter.class, Object.class);
+
     private final MethodHandle constructor;
     private final MethodHandle[] accessors;
     private final @Nullable Object[] defaults;
     /** Resolved on first use, because record types can be recursive. */
     private final Supplier<List<Codec<Object>>> componentCodecs;
+
+    private final Supplier<MethodHandle> encoder = Suppliers.memoize(this::composeEncoder);
 
     RecordCodec(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
@@ -51,19 +58,10 @@ final class RecordCodec implements Codec<Object> {
 
     @Override
     public void write(ByteWriter writer, Object value) {
-        @Nullable Object[] components = new Object[accessors.length];
-        long mask = 0;
-        for (int index = 0; index < components.length; index++) {
-            components[index] = invoke(accessors[index], value);
-            mask |= components[index] == null ? 0 : 1L << index;
-        }
-        writer.writeUnsigned(mask);
-        List<Codec<Object>> codecs = componentCodecs.get();
-        for (int index = 0; index < components.length; index++) {
-            Object component = components[index];
-            if (component != null) {
-                codecs.get(index).write(writer, component);
-            }
+        try {
+            encoder.get().invokeExact(writer, value);
+        } catch (Throwable e) {
+            throw propagate(e);
         }
     }
 
@@ -85,11 +83,45 @@ final class RecordCodec implements Codec<Object> {
         }
     }
 
-    private static @Nullable Object invoke(MethodHandle accessor, Object value) {
+    /**
+     * Returns a handle of type {@code (ByteWriter, Object)void}. The JIT compiles it as one method in which the accessors and
+     * codecs are constants, which a loop over them would call indirectly.
+     */
+    private MethodHandle composeEncoder() {
+        MethodHandle mask = MethodHandles.dropArguments(MethodHandles.constant(long.class, 0L), 0, Object.class);
+        MethodHandle components =
+                MethodHandles.empty(MethodType.methodType(void.class, ByteWriter.class, Object.class));
+        for (int index = accessors.length - 1; index >= 0; index--) {
+            MethodHandle addBit = MethodHandles.insertArguments(ADD_BIT, 0, 1L << index);
+            mask = MethodHandles.foldArguments(MethodHandles.filterArguments(addBit, 1, accessors[index]), mask);
+            MethodHandle writeComponent =
+                    WRITE_COMPONENT.bindTo(componentCodecs.get().get(index));
+            components = MethodHandles.foldArguments(
+                    components, MethodHandles.filterArguments(writeComponent, 1, accessors[index]));
+        }
+        return MethodHandles.foldArguments(components, MethodHandles.filterArguments(WRITE_MASK, 1, mask));
+    }
+
+    static long addBit(long bit, long mask, @Nullable Object component) {
+        return component == null ? mask : mask | bit;
+    }
+
+    static void writeMask(ByteWriter writer, long mask) {
+        writer.writeUnsigned(mask);
+    }
+
+    static void writeComponent(Codec<Object> codec, ByteWriter writer, @Nullable Object component) {
+        if (component != null) {
+            codec.write(writer, component);
+        }
+    }
+
+    private static MethodHandle findStatic(String name, Class<?> returnType, Class<?>... parameterTypes) {
         try {
-            return (Object) accessor.invokeExact(value);
-        } catch (Throwable e) {
-            throw propagate(e);
+            return MethodHandles.lookup()
+                    .findStatic(RecordCodec.class, name, MethodType.methodType(returnType, parameterTypes));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot find RecordCodec." + name, e);
         }
     }
 
