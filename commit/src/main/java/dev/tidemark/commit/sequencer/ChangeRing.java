@@ -24,6 +24,11 @@ final class ChangeRing {
     /** The share of the memory per change; about a fifth of it goes to the arrays, and the rest to encoded rows. */
     private static final int BYTES_PER_CHANGE = 256;
 
+    private static final int SHORTCUT_SPACING = 16;
+
+    /** A change joins a run only if its predecessor is this recent, and so in the processor's cache. */
+    private static final int MAX_RUN_GAP = 4096;
+
     private final int slotMask;
     private final long[] timestamps;
     private final int[] tableIds;
@@ -32,6 +37,14 @@ final class ChangeRing {
     private final long[] previousInTable;
     private final long[] previousInBucket;
     private final long[] newestInBucket;
+
+    /**
+     * A <em>run</em> is consecutive changes of one key in a bucket, as a hot row produces. Each change has its position in its
+     * run, and a shortcut to an earlier change of the run, so that a search does not visit them all.
+     */
+    private final int[] runPositions;
+
+    private final long[] shortcuts;
     private final byte[] data;
     private final ByteWriter scratch = new ByteWriter(256);
     private final EvictionListener listener;
@@ -54,6 +67,8 @@ final class ChangeRing {
         previousInTable = new long[slotCount];
         previousInBucket = new long[slotCount];
         newestInBucket = new long[slotCount];
+        runPositions = new int[slotCount];
+        shortcuts = new long[slotCount];
         data = new byte[Math.toIntExact(maxBytes / 4 * 3)];
         this.listener = listener;
     }
@@ -79,6 +94,7 @@ final class ChangeRing {
         dataPositions[slot] = position;
         previousInTable[slot] = previousSequence;
         previousInBucket[slot] = newestInBucket[bucket];
+        linkRun(slot, newestInBucket[bucket], tableId, change.key());
         newestInBucket[bucket] = nextSequence;
         return nextSequence++;
     }
@@ -127,6 +143,7 @@ final class ChangeRing {
                 sequence = previousInBucket[getSlot(sequence)]) {
             if (hasKey(sequence, tableId, key)) {
                 newest = Math.max(newest, sequence);
+                sequence = findOldestInRun(sequence, minSequence);
                 oldest = sequence;
             }
         }
@@ -171,6 +188,26 @@ final class ChangeRing {
             oldestSequence++;
         }
         return position;
+    }
+
+    private void linkRun(int slot, long previous, int tableId, Bytes key) {
+        boolean continuesRun =
+                previous >= Math.max(oldestSequence, nextSequence - MAX_RUN_GAP) && hasKey(previous, tableId, key);
+        int previousPosition = continuesRun ? runPositions[getSlot(previous)] : 0;
+        runPositions[slot] = continuesRun ? previousPosition % SHORTCUT_SPACING + 1 : 0;
+        if (continuesRun) {
+            shortcuts[slot] = previousPosition % SHORTCUT_SPACING == 0 ? previous : shortcuts[getSlot(previous)];
+        }
+    }
+
+    private long findOldestInRun(long newest, long minSequence) {
+        long sequence = newest;
+        for (int slot = getSlot(sequence);
+                runPositions[slot] > 0 && previousInBucket[slot] >= minSequence;
+                slot = getSlot(sequence)) {
+            sequence = shortcuts[slot] >= minSequence ? shortcuts[slot] : previousInBucket[slot];
+        }
+        return sequence;
     }
 
     private boolean hasKey(long sequence, int tableId, Bytes key) {

@@ -26,6 +26,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,18 @@ final class Folder {
         }
     }
 
-    private record PlanKey(long catalogVersion, Bytes encoded) {}
+    /** Plans are long, and the vectorized array hash is several times as fast as that of {@link Bytes}. */
+    private record PlanKey(long catalogVersion, Bytes encoded) {
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(encoded.getArray());
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof PlanKey key && catalogVersion == key.catalogVersion && encoded.equals(key.encoded);
+        }
+    }
 
     Folder(Tail tail, ContentionTracker contention) {
         this.tail = tail;

@@ -130,4 +130,24 @@ class TailTest {
         }
         return answeredCount;
     }
+
+    @Test
+    void hotRowYieldsItsNetChangeFromEveryTimestamp() {
+        Tail tail = new Tail(0, 1 << 20);
+        int count = 100;
+        for (long timestamp = 1; timestamp <= count; timestamp++) {
+            tail.append(
+                    timestamp,
+                    new TableChanges(
+                            TABLE.id(),
+                            false,
+                            List.of(new RowChange(
+                                    KeyCodec.encode(1L), Row.of(1L, timestamp - 1), Row.of(1L, timestamp)))));
+        }
+        for (long afterTimestamp = 0; afterTimestamp < count; afterTimestamp++) {
+            assertThat(tail.select(SequencerFixture.selectKey(1), TABLE, afterTimestamp, MAX_DECODED_COUNT))
+                    .containsExactly(
+                            new Update(Row.of(1L, afterTimestamp), -1), new Update(Row.of(1L, (long) count), 1));
+        }
+    }
 }
