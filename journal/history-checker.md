@@ -52,8 +52,8 @@ They now return to their initial host.
 
 Three files drawn uniformly were always worker run files, so the log was never hit. Drawing by top-level entry then damaged
 both copies of the identity file, and the node refused to start and asked for an empty directory. The server was then changed
-to recover from that by itself. The fault now damages one file in every directory, which hits the log and every partition
-each time, but never both identity files.
+to recover from that by itself. Half of the faults now damage every file, and the others one file in every directory. The
+second form is kept because it leaves data that looks usable.
 
 ## First results
 
