@@ -16,11 +16,22 @@ The scheduler's statistics explain the gap. A correction passes through about 20
 | Each expiry DELETE is just large enough to be staged. It cost files, `fsync`s and an unmapping handshake on every partition, and the apply thread waited for them | Workers apply a stage of up to 96 KB per partition to their memtables | Steady p50 from 10 to 7 ms, and from 3.0 to 2.3 vCPUs per worker, measured together with pre-touched heaps and without a lagging view |
 | A write read at the newest timestamp, so it waited whenever a worker was applying a large entry | Under load a write reads at a timestamp that is 8 to 16 ms old, and the sequencer folds the difference | No change in the median; folds rose from 13% to 18% of transactions. Any gain in p99 was below the noise |
 | A write with a request id probed its outcome before it read its row | Both reads overlap | One round trip less; not measured separately |
-| Scans by the expiry took 10% of a worker's CPU in tombstones. A first page that ended early did not renew the known deleted range, so the next scan could not use it | Short pages renew the range | See below |
+| Scans by the expiry took 10% of a worker's CPU in tombstones. A first page that ended early did not renew the known deleted range, so the next scan could not use it | Short pages renew the range | The scan threads fell from 11% to 2% of a worker's CPU |
+| One hot row ran at a third of the Zipf rate. Each fold walked every change of the row since its read timestamp, which was 57% of the sequencer's time with 512 sessions | Consecutive changes of one key have a shortcut every 16 changes; plans are hashed with the vectorized array hash | 23,000 to 57,000 UPDATEs/s (the second run had 4 s more warm-up) |
 
 The model test of the workers failed on the second change. Repeated additions to one key at one timestamp had taken two positions in the change history. The defect was older, and small transactions of a view could have reached it too; additions are now summed per key.
 
 ## What did not work
 
 - **Generational Shenandoah with huge pages**, to get compressed references and fewer TLB misses: 3.6 vCPUs per worker instead of 2.4, and a median of 30 to 90 ms. ZGC stays.
+- **A higher nice value for scan and merge threads.** p99 during the sweep was 56 to 80 ms per second, against 43 to 106 ms without it: no difference. It is also hazardous, because a thread that such a thread starts, such as a carrier of virtual threads, inherits the value for good.
+- **Forcing large runs to disk every 2 MB**, because the log's `fdatasync` has a p99 of 6 ms on the disk that it shares with six workers. The p99 was 7 ms with it.
+- **Fewer carrier threads** (3 instead of 8 per node): a median of 5 to 6 ms against 7 ms, in a run that had two other changes. Not adopted without a measurement of its cost at peak throughput.
 - **A cold start** takes 25 to 35 s at full load, during which nine JVMs compile the same code and latency is 50 ms to 1 s. The ahead-of-time cache of JDK 25 was not tried.
+
+## What is left
+
+- The log's `fdatasync` (p99 6 ms on a shared disk) takes most of a 10 ms budget by itself.
+- The seconds after a sweep are worse than the sweep, because the join view is then rebuilt through the same workers.
+- A default-mode pipeline of 50 UPDATEs writes 50 outcome rows and sends its plan 50 times, and the sequencer evaluates all 50 statements again if one conflicts.
+- The gateway could write to a worker's socket from the session's thread, and the sequencer could run on the thread that receives its requests. Each would remove two wake-ups.
