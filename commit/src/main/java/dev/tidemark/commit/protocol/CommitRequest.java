@@ -102,8 +102,9 @@ public record CommitRequest(
      *
      * @param ownerId identifies the attempts of one transaction
      * @param timeoutMicros 0 to use the owner's current reservation, if any, without asking for another
+     * @param evenIfFarBehind whether to reserve although the next catch-up includes changes that the tail does not hold
      */
-    public record ReservationRequest(long ownerId, long timeoutMicros) {
+    public record ReservationRequest(long ownerId, long timeoutMicros, boolean evenIfFarBehind) {
         /** The sequencer shortens longer timeouts to this. */
         public static final long MAX_TIMEOUT_MICROS = 500_000;
     }

@@ -124,6 +124,12 @@ final class Folder {
         return request.reservation() == null ? MAX_DECODED_COUNT : MAX_RETRY_DECODED_COUNT;
     }
 
+    /** Returns whether {@code request} depends on changes that the tail does not hold, such as those of a staged commit. */
+    boolean isFarBehind(CommitRequest request, Catalog catalog) {
+        return request.reads().listDependencies().stream()
+                .anyMatch(spec -> tail.lacksChanges(spec, catalog.getTable(spec.tableId()), request.readTimestamp()));
+    }
+
     private boolean hasConflict(List<ReadSpec> specs, CommitRequest request, Catalog catalog) {
         for (ReadSpec spec : specs) {
             TableDefinition table = catalog.getTable(spec.tableId());

@@ -206,7 +206,10 @@ public final class Sequencer {
     /** Returns null if the request must wait for its turn to reserve. */
     private @Nullable SequencerResponse handleMismatch(CommitRequest request) {
         CommitRequest.ReservationRequest terms = request.reservation();
-        if (terms == null || terms.timeoutMicros() == 0) {
+        if (terms == null
+                || terms.timeoutMicros() == 0
+                || (!terms.evenIfFarBehind()
+                        && folder.isFarBehind(request, ledger.getState().catalog()))) {
             return createMismatch(false, 0);
         }
         // The commits that the previous reservation deferred go first, or consecutive reservations could starve them.

@@ -82,6 +82,12 @@ final class Tail {
                 || ring.findChange(tableId, key, ring.findFirstSequenceAfter(afterTimestamp)) != null;
     }
 
+    /** Returns whether {@code spec} may select changes after {@code afterTimestamp} that were staged or have been evicted. */
+    boolean lacksChanges(ReadSpec spec, TableDefinition definition, long afterTimestamp) {
+        return getTable(spec.tableId())
+                .lacksChanges(afterTimestamp, bounds -> bounds.mayOverlap(spec.condition(), definition.primaryKey()));
+    }
+
     /**
      * Returns the retractions and insertions after {@code afterTimestamp} that {@code spec} selects, ignoring its reduction.
      *
@@ -89,8 +95,7 @@ final class Tail {
      */
     List<Update> select(ReadSpec spec, TableDefinition definition, long afterTimestamp, int maxDecodedCount) {
         TableTail table = getTable(spec.tableId());
-        if (table.lacksChanges(
-                afterTimestamp, bounds -> bounds.mayOverlap(spec.condition(), definition.primaryKey()))) {
+        if (lacksChanges(spec, definition, afterTimestamp)) {
             throw new TooLargeException();
         }
         if (!ring.isAfter(table.newestSequence, afterTimestamp)) {

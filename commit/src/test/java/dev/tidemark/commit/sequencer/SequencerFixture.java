@@ -166,7 +166,7 @@ final class SequencerFixture implements SequencerClock {
         }
 
         RequestDraft withReservation(long ownerId) {
-            reservation = new CommitRequest.ReservationRequest(ownerId, 10_000);
+            reservation = new CommitRequest.ReservationRequest(ownerId, 10_000, false);
             return this;
         }
 

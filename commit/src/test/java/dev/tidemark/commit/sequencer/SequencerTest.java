@@ -140,6 +140,14 @@ class SequencerTest {
     }
 
     @Test
+    void requestFromBeforeStagedCommitGetsNoReservation() {
+        long stageId = log.openStage();
+        RequestDraft earlier = log.draftInsert(1).withRead(selectAll()).withReservation(7);
+        assertResponse(log.draftInsert(0).withStage(stageId, 0), Committed.class);
+        assertThat(((Mismatch) earlier.submit().getNow(null)).reserved()).isFalse();
+    }
+
+    @Test
     void reservationOfDeadHolderTimesOut() {
         reserve(selectKey(1), 7);
         CompletableFuture<SequencerResponse> matching = log.draftInsert(1).submit();

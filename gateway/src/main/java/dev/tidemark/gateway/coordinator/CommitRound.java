@@ -148,8 +148,8 @@ final class CommitRound {
 
     private void catchUp(SequencerResponse.Mismatch mismatch) {
         state.setPhase(Progress.Phase.CATCHING_UP);
+        reservations.recordMismatch(mismatch);
         if (mismatch.reserved()) {
-            reservations.recordGrant();
             state.countReservation();
         }
         if (++mismatchCount > MAX_MISMATCH_COUNT || reservations.isExhausted()) {

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.protocol.CommitRequest.ReservationRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,7 +16,7 @@ final class ReservationPolicy {
     private static final int CATCH_UP_FACTOR = 3;
 
     /** After this many attempts without a reservation, a slow catch-up is taken to be permanent. */
-    private static final int MAX_SKIPPED_COUNT = 4;
+    private static final int MAX_SKIPPED_COUNT = 8;
 
     private final long ownerId;
     private int grantedCount;
@@ -28,16 +29,20 @@ final class ReservationPolicy {
     /** Returns the terms for an attempt whose catch-up took {@code catchUpNanos}. */
     ReservationRequest createRequest(long catchUpNanos) {
         long neededMicros = CATCH_UP_FACTOR * TimeUnit.NANOSECONDS.toMicros(catchUpNanos);
-        if (neededMicros > ReservationRequest.MAX_TIMEOUT_MICROS && skippedCount < MAX_SKIPPED_COUNT) {
-            skippedCount++;
-            return new ReservationRequest(ownerId, 0);
+        boolean isOverdue = skippedCount >= MAX_SKIPPED_COUNT;
+        if (neededMicros > ReservationRequest.MAX_TIMEOUT_MICROS && !isOverdue) {
+            return new ReservationRequest(ownerId, 0, false);
         }
-        return new ReservationRequest(ownerId, (MIN_TIMEOUT_MICROS << grantedCount) + neededMicros);
+        return new ReservationRequest(ownerId, (MIN_TIMEOUT_MICROS << grantedCount) + neededMicros, isOverdue);
     }
 
-    void recordGrant() {
-        grantedCount++;
-        skippedCount = 0;
+    void recordMismatch(SequencerResponse.Mismatch mismatch) {
+        if (mismatch.reserved()) {
+            grantedCount++;
+            skippedCount = 0;
+        } else if (mismatch.retryDelayMicros() == 0) {
+            skippedCount++;
+        }
     }
 
     /** Returns whether the round has had so many reservations that it must fail. */
