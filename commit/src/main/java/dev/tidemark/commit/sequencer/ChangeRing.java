@@ -45,6 +45,7 @@ final class ChangeRing {
     private final int[] runPositions;
 
     private final long[] shortcuts;
+    private final boolean[] hasSuccessorInRun;
     private final byte[] data;
     private final ByteWriter scratch = new ByteWriter(256);
     private final EvictionListener listener;
@@ -69,6 +70,7 @@ final class ChangeRing {
         newestInBucket = new long[slotCount];
         runPositions = new int[slotCount];
         shortcuts = new long[slotCount];
+        hasSuccessorInRun = new boolean[slotCount];
         data = new byte[Math.toIntExact(maxBytes / 4 * 3)];
         this.listener = listener;
     }
@@ -156,6 +158,16 @@ final class ChangeRing {
                         key, readChange(oldest).oldRow(), readChange(newest).newRow());
     }
 
+    /** Returns true only if the key has both an earlier change from {@code minSequence} on, and a later one. */
+    boolean isIntermediate(long sequence, long minSequence) {
+        int slot = getSlot(sequence);
+        return hasSuccessorInRun[slot] && runPositions[slot] > 0 && previousInBucket[slot] >= minSequence;
+    }
+
+    Bytes readKey(long sequence) {
+        return Bytes.wrap(openReader(sequence).readBytes());
+    }
+
     RowChange readChange(long sequence) {
         ByteReader reader = openReader(sequence);
         return new RowChange(Bytes.wrap(reader.readBytes()), readRow(reader), readRow(reader));
@@ -195,7 +207,9 @@ final class ChangeRing {
                 previous >= Math.max(oldestSequence, nextSequence - MAX_RUN_GAP) && hasKey(previous, tableId, key);
         int previousPosition = continuesRun ? runPositions[getSlot(previous)] : 0;
         runPositions[slot] = continuesRun ? previousPosition % SHORTCUT_SPACING + 1 : 0;
+        hasSuccessorInRun[slot] = false;
         if (continuesRun) {
+            hasSuccessorInRun[getSlot(previous)] = true;
             shortcuts[slot] = previousPosition % SHORTCUT_SPACING == 0 ? previous : shortcuts[getSlot(previous)];
         }
     }

@@ -13,11 +13,10 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongCollection;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -104,46 +103,50 @@ final class Tail {
         long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
         Set<Bytes> keys = Updates.findPrimaryKeys(spec, definition);
         if (keys != null) {
-            return lookUp(spec, keys, minSequence);
+            return lookUp(spec, keys, minSequence, true);
         }
-        LongCollection candidates = findCandidates(spec, minSequence, table.newestSequence, maxDecodedCount);
+        if (spec.condition() instanceof KeyCondition.Equal equal
+                && table.newestSequence - minSequence >= MIN_INDEXED_CHANGE_COUNT) {
+            ColumnIndex index = getIndex(new IndexKey(spec.tableId(), equal.columns()));
+            index.extend(minSequence, table.newestSequence, maxDecodedCount);
+            return lookUp(spec, findChangedKeys(index, equal, minSequence, maxDecodedCount), minSequence, false);
+        }
         List<Update> updates = new ArrayList<>(0);
-        if (!candidates.isEmpty()) {
-            Predicate<Row> selector = RowSelector.compile(spec)::matches;
-            candidates.forEach((long sequence) -> Updates.addMatches(ring.readChange(sequence), selector, updates));
-        }
+        Predicate<Row> selector = RowSelector.compile(spec)::matches;
+        ring.listTableChanges(minSequence, table.newestSequence, maxDecodedCount)
+                .forEach((long sequence) -> Updates.addMatches(ring.readChange(sequence), selector, updates));
         return updates;
     }
 
-    private List<Update> lookUp(ReadSpec spec, Set<Bytes> keys, long minSequence) {
+    /** Selects from the net changes of the primary keys {@code keys}, so the cost hardly depends on how often they changed. */
+    private List<Update> lookUp(ReadSpec spec, Set<Bytes> keys, long minSequence, boolean keysSatisfyCondition) {
         List<Update> updates = new ArrayList<>(0);
         RowSelector selector = null;
         for (Bytes key : keys) {
             RowChange change = ring.findChange(spec.tableId(), key, minSequence);
             if (change != null) {
                 selector = selector == null ? RowSelector.compile(spec) : selector;
-                Updates.addMatches(change, selector::matchesFilter, updates);
+                Updates.addMatches(change, keysSatisfyCondition ? selector::matchesFilter : selector::matches, updates);
             }
         }
         return updates;
     }
 
-    /** Returns the sequences of at least the changes that {@code spec} selects. */
-    private LongCollection findCandidates(ReadSpec spec, long minSequence, long newestSequence, int maxCount) {
-        if (!(spec.condition() instanceof KeyCondition.Equal equal)
-                || newestSequence - minSequence < MIN_INDEXED_CHANGE_COUNT) {
-            return ring.listTableChanges(minSequence, newestSequence, maxCount);
-        }
-        ColumnIndex index = getIndex(new IndexKey(spec.tableId(), equal.columns()));
-        index.extend(minSequence, newestSequence, maxCount);
-        LongCollection candidates = new LongLinkedOpenHashSet(0);
-        for (Bytes key : equal.keys()) {
-            index.findChanges(key, minSequence, candidates::add);
-            if (candidates.size() > maxCount) {
+    /** Returns at least the primary keys whose rows satisfy {@code condition} before {@code minSequence} or now, and changed. */
+    private Set<Bytes> findChangedKeys(
+            ColumnIndex index, KeyCondition.Equal condition, long minSequence, int maxCount) {
+        Set<Bytes> primaryKeys = new LinkedHashSet<>();
+        for (Bytes key : condition.keys()) {
+            index.findChanges(key, minSequence, sequence -> {
+                if (!ring.isIntermediate(sequence, minSequence)) {
+                    primaryKeys.add(ring.readKey(sequence));
+                }
+            });
+            if (primaryKeys.size() > maxCount) {
                 throw new TooLargeException();
             }
         }
-        return candidates;
+        return primaryKeys;
     }
 
     /** Past the limit, it reuses the memory of the least recently used index. */

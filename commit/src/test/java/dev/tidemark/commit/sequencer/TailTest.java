@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongFunction;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -95,13 +96,31 @@ class TailTest {
                 .isInstanceOf(TooLargeException.class);
     }
 
+    /** The ring holds 256 changes, so the shortcuts of the one run reach changes that it has evicted. */
+    @Test
+    void returnsTheNetChangeOfAHotRowByKeyAndByIndex() {
+        Tail tail = new Tail(0, 64 << 10);
+        LongFunction<Row> rowAt = timestamp -> Row.of(1L, 7L, Long.toString(timestamp));
+        for (long timestamp = 1; timestamp <= 1100; timestamp++) {
+            RowChange change = new RowChange(KeyCodec.encode(1L), rowAt.apply(timestamp - 1), rowAt.apply(timestamp));
+            tail.append(timestamp, new TableChanges(TABLE.id(), false, List.of(change)));
+            for (long afterTimestamp = Math.max(0, timestamp - 250); afterTimestamp < timestamp; afterTimestamp += 7) {
+                assertThat(tail.select(createKeyRead(0, 1), TABLE, afterTimestamp, MAX_DECODED_COUNT))
+                        .containsExactly(
+                                new Update(rowAt.apply(afterTimestamp), -1), new Update(rowAt.apply(timestamp), 1));
+            }
+        }
+        assertThat(tail.select(createKeyRead(1, 7), TABLE, 1050, MAX_DECODED_COUNT))
+                .containsExactly(new Update(rowAt.apply(1050), -1), new Update(rowAt.apply(1100), 1));
+    }
+
     /** Appends 200 changes, compares a random read after each with a model, and returns how many were not refused. */
     private static int countExactAnswers(Tail tail, Random random) {
         List<Map<Long, Row>> states = new ArrayList<>(List.of(Map.of()));
         int answeredCount = 0;
         for (int timestamp = 1; timestamp <= 200; timestamp++) {
             Map<Long, Row> state = new HashMap<>(states.getLast());
-            long id = random.nextInt(40);
+            long id = random.nextInt(random.nextBoolean() ? 2 : 40);
             Row row = Row.of(
                     id, (long) random.nextInt(4), "x".repeat(random.nextInt(random.nextInt(10) == 0 ? 4000 : 50)));
             tail.append(

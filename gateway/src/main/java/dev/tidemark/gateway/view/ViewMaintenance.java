@@ -72,10 +72,11 @@ public final class ViewMaintenance implements AutoCloseable {
     }
 
     private double getLagSeconds() {
+        long latest = latestTimestamp;
         long oldest = runningCopies.values().stream()
                 .mapToLong(copy -> copy.maintainer().getProgress())
-                .reduce(latestTimestamp, Math::min);
-        return (latestTimestamp - oldest) / 1e6;
+                .reduce(latest, Math::min);
+        return (latest - oldest) / 1e6;
     }
 
     private void reconcileCopies() {
