@@ -39,7 +39,7 @@ Two overlapping `INSERT ... SELECT ... ON CONFLICT DO NOTHING` of 20,000 rows to
 
 A reservation that times out delays commits and gains nothing, while one that is longer than necessary costs nothing, because the holder's next attempt ends it. The timeout therefore includes three times the last catch-up. The pause became a token bucket with the same 5% rate, so that a second statement need not wait for the first one's pause. Read sets are merged without copying the keys that a range already covers. In the same test, at a load average above 60 on 32 cores, the slower of the two statements went from a median of 5.6 s (6 runs) to 1.8 s (8 runs).
 
-That was not enough on an overloaded machine: the history workload still showed 10 to 20 s. There a cold or long catch-up took 500 ms to 1 s, so its reservation timed out at the limit and emptied the bucket for 7 s. Such an attempt now asks for no reservation, and the sequencer grants none when the mismatch is a staged commit, which makes the next catch-up long. After eight such attempts in a row the statement reserves anyway. Catch-ups that stay above 500 ms cannot be protected, and the statement then waits for a quiet moment or fails with 40001.
+That was not enough on an overloaded machine: the history workload still showed 10 to 20 s. There a cold or long catch-up took 500 ms to 1 s, so its reservation timed out at the limit and emptied the bucket for 7 s. Such an attempt now asks for no reservation, and the sequencer grants none when the mismatch is a staged commit, which makes the next catch-up long. After eight such attempts in a row the statement reserves anyway. Catch-ups that stay above 500 ms cannot be protected, and the statement then waits for a quiet moment or fails with 40001. With the cluster and the client on 8 shared cores and load averages of 53, 95 and 105, the slowest such statement of three 30 s runs took 8, 12 and 14 s. This has not been measured on an idle machine.
 
 ## Which keys a repeated validation checks
 
