@@ -35,6 +35,13 @@ a subscription. Moving each to the monotonic clock would have left the trap for 
 until the wall clock catches up (`TimestampClock`, tested in `BatchBuilderTest`). The price is that they stay ahead of wall time
 for twice the length of the jump.
 
+## A read that waited for an index that no replica had
+
+One `ORDER BY balance LIMIT 3` in the fourth round got no answer in 20 s, while a node was killed and the index on `balance` was being built
+and dropped. A page token is a position in one index. A replica without that index answered "unavailable", so the gateway retried for 30 s, although
+a dropped or rebuilt index never returns. No fault is needed: `DroppedIndexTest` drops the index under an open cursor. The read now fails
+at once with 40001. Continuing on the table would be better, but needs the token to carry the index's definition.
+
 ## Review of the checker
 
 | Finding | Change |

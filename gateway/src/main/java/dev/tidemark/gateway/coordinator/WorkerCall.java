@@ -152,9 +152,9 @@ final class WorkerCall {
 
     /** Lets a page that every replica has failed try them all again. */
     private void waitForReplicas(Page page) {
-        if (page.discardingNodeIds.containsAll(getReplicas(page))
-                || (!page.discardingNodeIds.isEmpty() && page.retries != null)) {
-            throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: " + page.failureReason);
+        if (page.incapableNodeIds.containsAll(getReplicas(page))
+                || (!page.incapableNodeIds.isEmpty() && page.retries != null)) {
+            throw Objects.requireNonNull(page.permanentFailure);
         }
         page.retries = page.retries == null
                 ? new RetryPolicy(context.platform(), context.cancellation().get())
@@ -173,7 +173,7 @@ final class WorkerCall {
                             >= delayNanos << (2 * Math.max(0, page.pendingNodeIds.size() - 1)))
                     .toList();
             // A replica that was only briefly unable to answer must not wait for the timeout of one that is paused.
-            slowPages.forEach(page -> page.failedNodeIds.retainAll(page.discardingNodeIds));
+            slowPages.forEach(page -> page.failedNodeIds.retainAll(page.incapableNodeIds));
             dispatch(slowPages);
         }
     }
@@ -226,7 +226,10 @@ final class WorkerCall {
         private final PartitionCursor cursor;
         private final Set<Integer> pendingNodeIds = new IntArraySet();
         private final Set<Integer> failedNodeIds = new IntArraySet();
-        private final Set<Integer> discardingNodeIds = new IntArraySet();
+        /** The replicas that can never answer, because they lack the history or the index that the page continues in. */
+        private final Set<Integer> incapableNodeIds = new IntArraySet();
+
+        private @Nullable SqlException permanentFailure;
         private int firstNodeId = -1;
         private long lastSendNanos;
         private String failureReason = "";
@@ -249,9 +252,14 @@ final class WorkerCall {
         void recordFailure(Attempt attempt) {
             failedNodeIds.add(attempt.nodeId);
             if (attempt.response instanceof WorkerProtocol.HistoryDiscarded(long since)) {
-                discardingNodeIds.add(attempt.nodeId);
-                failureReason = "the oldest readable timestamp is " + since;
-            } else if (discardingNodeIds.isEmpty()) {
+                incapableNodeIds.add(attempt.nodeId);
+                permanentFailure = new SqlException(
+                        SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: the oldest readable timestamp is " + since);
+            } else if (attempt.failure instanceof SqlException error
+                    && error.getState() == SqlState.SERIALIZATION_FAILURE) {
+                incapableNodeIds.add(attempt.nodeId);
+                permanentFailure = error;
+            } else {
                 failureReason = attempt.response instanceof WorkerProtocol.Unavailable(String reason)
                         ? reason
                         : String.valueOf(Objects.requireNonNull(attempt.failure).getMessage());

@@ -2,6 +2,8 @@ package dev.tidemark.worker.read;
 
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayDeque;
@@ -77,7 +79,9 @@ final class ReadExecution {
         ReadPath path = pathSelector.selectPath(
                 table, timestamp, token, key -> Topology.getPartition(key, partitionCount) == replica.getPartition());
         if (path == null) {
-            throw ReadRefusal.createUnavailable("the index or accumulation of the page token is not built here");
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: the index or view that this read started on was dropped or rebuilt");
         }
         return path;
     }

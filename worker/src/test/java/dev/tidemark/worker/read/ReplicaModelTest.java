@@ -6,6 +6,8 @@ import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
@@ -137,10 +139,10 @@ class ReplicaModelTest {
             int choice = random.nextInt(2);
             try {
                 pages.add(replicas.get(choice).readPage(spec, token, afterTimestamp, timestamp, withTimestamps));
-            } catch (ReadRefusal refusal) {
+            } catch (SqlException refusal) {
                 // Only an index that one replica is still building excuses a refusal.
                 assertThat(pages).isNotEmpty();
-                assertThat(refusal.getResponse()).isInstanceOf(WorkerProtocol.Unavailable.class);
+                assertThat(refusal.getState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
                 pages.add(replicas.get(1 - choice).readPage(spec, token, afterTimestamp, timestamp, withTimestamps));
             }
         } while (!pages.getLast().unfinished().isEmpty());
