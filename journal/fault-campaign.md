@@ -9,6 +9,8 @@ had `worker-down-seconds=2` and `history-retention-seconds=20`, so that faults a
 | 11df92a | 6,606,788 | 259 | 0 | 1 `no_recovery` | 0.57 / 1.53 s | 398 of 2,340 |
 | The fix in 8d3badd, with a trial change to reservations | 7,526,315 | 304 | 0 | 0 | 0.59 / 1.34 s | 211 of 3,867 |
 | c9a839e | 7,314,501 | 251 | 0 | 0 | 0.55 / 1.53 s | 234 of 4,241 |
+| 5c27f11 | 6,709,559 | 251 | 0 | 0 | 0.27 / 1.56 s | 195 of 4,332 |
+| a482dfb | 6,598,659 | 246 | 0 | 0 | 0.66 / 1.19 s | 164 of 4,670 |
 
 ## A restarted node that never served
 
@@ -33,14 +35,14 @@ When the leader's clock was behind the last timestamp, timestamps advanced by on
 mechanisms measure time in timestamps: the lease of view maintenance, a view read that waits for the maintainer, and the polling of
 a subscription. Moving each to the monotonic clock would have left the trap for the next one. Timestamps now advance at half speed
 until the wall clock catches up (`TimestampClock`, tested in `BatchBuilderTest`). The price is that they stay ahead of wall time
-for twice the length of the jump.
+for twice the length of the jump. The next round had 11 jumps on the leader and no such read.
 
 ## A read that waited for an index that no replica had
 
-One `ORDER BY balance LIMIT 3` in the fourth round got no answer in 20 s, while a node was killed and the index on `balance` was being built
-and dropped. A page token is a position in one index. A replica without that index answered "unavailable", so the gateway retried for 30 s, although
+Twice in the fourth round, an `ORDER BY balance LIMIT 3` got no answer in 20 s. The checker keeps building and dropping the index
+on `balance`. A page token is a position in one index. A replica without that index answered "unavailable", so the gateway retried for 30 s, although
 a dropped or rebuilt index never returns. No fault is needed: `DroppedIndexTest` drops the index under an open cursor. The read now fails
-at once with 40001. Continuing on the table would be better, but needs the token to carry the index's definition.
+at once with 40001, and in the last round only sweeps took more than 10 s. Continuing on the table would be better, but needs the token to carry the index's definition.
 
 ## Review of the checker
 
@@ -57,6 +59,7 @@ at once with 40001. Continuing on the table would be better, but needs the token
 - A 20,000-row `INSERT ... SELECT` that overlaps another sweep still takes above 10 s at times on these machines. One catch-up
   takes 100 to 200 ms there, and reservations of a whole table are limited to 5% of the time.
 - With views and indexes being built and dropped, a partition of 26 MB had about 300 run files, most below 10 KB. Copying it took 5 to
-  13 s, and one recovery took 83 s.
+  13 s, and the slowest recovery took 111 s, against the checker's limit of 120 s.
+- Twice, around a kill of two of five nodes, writes stalled for 2.2 and 2.3 s. Both runs had `worker-down-seconds=2`; we did not trace them.
 - JRaft throws a `NullPointerException` (`curCopier`) when the leader repeats an InstallSnapshot that is still loading. The
   leader's next attempt succeeds.
