@@ -6,6 +6,25 @@ The baseline is commit 9280d5d, tagged `baseline`. It was first verified at scal
 The figures below are from the 32-vCPU virtual machine of [docs/performance.md](../docs/performance.md), which has the
 commands.
 
+## freight
+
+Scale 1 on nine nodes. One run of each commit, one after the other on the same machine, each after a new load. Both verified.
+Latencies are p50 / p99 / maximum, in ms.
+
+| Measure | Baseline | 34b4c8c |
+|---|---|---|
+| Corrections, steady state | 12.0 / 53 / 104 | 5.1 / 39 / 80 |
+| Corrections during the sweep | 63 / 264 / 651 | 13 / 69 / 317 |
+| Corrections in the 5 s after it | 74 / 340 / 590 | 24 / 157 / 235 |
+| Hold writers during the sweep | 16,581 / 20,972 / 21,234 | 1,090 / 5,505 / 5,603 |
+| Sweep | 4,998,176 rows in 8.02 s | 4,995,722 rows in 5.53 s |
+| Load of 70 million rows | 129 s | 80 s |
+| Peak resident memory of all nodes | 44.4 GiB | 45.4 GiB |
+| Data directories | 19 GiB | 23 GiB |
+
+Single runs give no range, so the gains are not established. The baseline's vCPUs also waited longer for the host: for 2.4%
+of their CPU time, against 0.1%. Memory and disk use got worse.
+
 ## Microbenchmarks
 
 Three nodes, JDBC with prepared statements, 1,024 sessions, 2 million rows. Requests per second: the median and the range

@@ -1,6 +1,6 @@
 # Correction latency on one machine
 
-All figures are from `freight` at scale 1 on nine nodes and 32 vCPUs. Other jobs used 3 to 10 of those vCPUs, and each change was run once, so the figures show a direction and not a size. `journal/baseline.md` has the alternating runs.
+All figures are from `freight` at scale 1 on nine nodes and 32 vCPUs. Other jobs used 3 to 10 of those vCPUs, and each change was run once, so the figures show a direction and not a size. `journal/baseline.md` has the runs on an idle machine.
 
 ## Roofline
 
