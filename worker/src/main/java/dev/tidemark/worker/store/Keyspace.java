@@ -144,8 +144,9 @@ public final class Keyspace {
     }
 
     /**
-     * Discards what {@code horizon} makes unreadable, and returns the next merge if one is due. The caller must run it while
-     * holding a pin. While a long merge runs, the layers that are newer than its inputs can still be merged.
+     * Discards what {@code horizon} makes unreadable, and returns the next merge if one is due. The merge owns its input
+     * runs until it ends, so they outlive a {@link #drop} however late it starts. While a long merge runs, the layers that
+     * are newer than its inputs can still be merged.
      */
     public synchronized @Nullable Compaction planCompaction(Horizon horizon) {
         if (dropped) {
@@ -163,10 +164,16 @@ public final class Keyspace {
         }
         mergingLayers.addAll(inputs);
         boolean includesOldest = endsWithOldest && inputs.getLast() == stored.getLast();
-        return new Compaction(
-                inputs.stream().mapToLong(Layer::getByteCount).sum(),
-                () -> replaceLayers(
-                        inputs, new LayerMerger(directory, options, horizon).merge(inputs, includesOldest)));
+        List<Run> inputRuns = inputs.stream()
+                .flatMap(layer -> layer.getRuns().stream())
+                .map(Run::retain)
+                .toList();
+        return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), () -> {
+            if (!dropped) {
+                replaceLayers(inputs, new LayerMerger(directory, options, horizon).merge(inputs, includesOldest));
+            }
+            directory.release(inputRuns);
+        });
     }
 
     /** Returns whether layers have been added so much faster than they are merged that writes should wait. */

@@ -3,6 +3,7 @@ package dev.tidemark.worker.read;
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.format.ControlRecord;
@@ -23,6 +24,7 @@ import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.Run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -160,6 +162,23 @@ class ReplicaBehaviorTest {
         assertThatThrownBy(() -> readFirstPage(ReadSpec.of(ITEMS_ID, KeyCondition.ALL), null))
                 .isInstanceOfSatisfying(
                         SqlException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.UNDEFINED_TABLE));
+    }
+
+    @Test
+    void plannedMergeKeepsItsInputsWhileTheirTableIsDropped() throws IOException {
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, ROW_COUNT, -1));
+        applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
+        Keyspace rows = replica.getReplica().resolveTable(ITEMS_ID).getKeyspace();
+        List<Run> inputs = rows.getLayers().get(1).getRuns();
+        Keyspace.Compaction merge = rows.planCompaction(Horizon.INITIAL);
+
+        applyEntry(TestSchema.createCatalogChange());
+        replica.getReplica().writeCheckpoint();
+        replica.getReplica().runMaintenance();
+
+        assertThatNoException().isThrownBy(() -> inputs.forEach(Run::verifyBlocks));
+        merge.task().run();
+        waitUntilEmpty();
     }
 
     @Test
