@@ -24,6 +24,9 @@ final class SpareFiles implements AutoCloseable {
     private static final int MIN_SPARE_COUNT = 1;
     private static final int MAX_SPARE_COUNT = 8;
     private static final int FILL_CHUNK_BYTES = 512 << 10;
+
+    /** Linux sizes a page-cache folio by the write that creates it, and each append later dirties a whole folio. */
+    private static final int FILL_WRITE_BYTES = 4 << 10;
     /** Limits zero filling to about 100 MB/s, so that it takes little from appends. */
     private static final Duration FILL_PAUSE = Duration.ofMillis(4);
 
@@ -102,12 +105,12 @@ final class SpareFiles implements AutoCloseable {
             return;
         }
         Path file = createFile();
-        ByteBuffer zeros = ByteBuffer.allocate(FILL_CHUNK_BYTES);
+        ByteBuffer zeros = ByteBuffer.allocateDirect(FILL_WRITE_BYTES);
         try (FileChannel channel = FileIo.openChannel(file)) {
-            for (int position = 0; position < segmentBytes && !isClosed; position += FILL_CHUNK_BYTES) {
+            for (int position = 0; position < segmentBytes && !isClosed; position += FILL_WRITE_BYTES) {
                 FileIo.writeFully(
-                        channel, zeros.clear().limit(Math.min(FILL_CHUNK_BYTES, segmentBytes - position)), position);
-                if (pause.isPositive()) {
+                        channel, zeros.clear().limit(Math.min(FILL_WRITE_BYTES, segmentBytes - position)), position);
+                if (pause.isPositive() && position % FILL_CHUNK_BYTES == 0) {
                     channel.force(false);
                     Uninterruptibles.sleepUninterruptibly(pause);
                 }
