@@ -21,5 +21,10 @@
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-dataflow</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

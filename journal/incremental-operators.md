@@ -53,6 +53,18 @@ hole before any run: an error row below a top-k may displace other rows, so it m
 Replicas cannot return error rows from an accumulation, so errors are tallied inside the count column. A reserved key was the
 first idea; an aggregate without GROUP BY has no key to reserve, and a read by key would miss it.
 
+## A first row that was in no read set
+
+A read of the first rows of a selection cannot be caught up, so a write used it only as a hint for an ordinary range read, and the
+commit path left every such read out of the read set. But a join with more than 4,096 to 65,536 keys, depending on the heap, stops
+tracking its right input and looks it up for each batch. A look-up does not advance, so it took the first rows as its *answer*. In a
+large write that joins a `max` view, a `DISTINCT ON` or a `LATERAL ... LIMIT`, a concurrent change of a group's first row was then no
+conflict, and a later look-up could be answered from the rows kept for an earlier timestamp. Both break serializability.
+
+`DataflowPropertyTest` missed it: few of its plans look up a grouped top-k, and it does not use the commit path's recording.
+`LiveTransactionPropertyTest` does, and failed at seed 7 (read set) and seed 653 (catch-up). A read now states whether it is a hint;
+any other makes the write depend on its whole selection. With that, 40,000 seeds pass, folds included.
+
 ## Sums
 
 Retraction needs sums that form a group. Each value maps to a sparse vector of integers: doubles to 32-bit limbs of one fixed-point

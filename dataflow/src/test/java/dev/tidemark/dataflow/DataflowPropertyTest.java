@@ -80,7 +80,7 @@ class DataflowPropertyTest {
                 scenario.commitTwoTransactions();
                 addUpdates(rows, live.advance(database.getTimestamp()));
                 List<ReadSpec> readSet = database.getReads().stream()
-                        .filter(spec -> !(spec.reduction() instanceof ReadSpec.TopRows))
+                        .filter(spec -> !(spec.reduction() instanceof ReadSpec.TopRows top && top.isHint()))
                         .toList();
                 scenario.generator.writeRows(
                         database,

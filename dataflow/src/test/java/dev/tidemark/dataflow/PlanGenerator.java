@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Generates random plans and writes over {@link TestPlans#CATALOG}. Values are few, so that rows collide. */
-final class PlanGenerator {
+public final class PlanGenerator {
     static final List<Integer> TABLE_IDS = List.of(TestPlans.INDEXED, TestPlans.UNINDEXED, TestPlans.COMPOSITE);
     private static final int VALUE_COUNT = 6;
 
@@ -34,13 +34,13 @@ final class PlanGenerator {
     private final List<Plan> viewPlans = new ArrayList<>();
 
     /** Generates no expression that can fail unless {@code mayFail}. */
-    PlanGenerator(long seed, boolean mayFail) {
+    public PlanGenerator(long seed, boolean mayFail) {
         random = new Random(seed);
         withErrors = random.nextBoolean() && mayFail;
     }
 
     /** Returns limits that are either the defaults or so small that joins change their strategy. */
-    DataflowLimits generateLimits() {
+    public DataflowLimits generateLimits() {
         return random.nextBoolean()
                 ? DataflowLimits.DEFAULT
                 : new DataflowLimits(
@@ -54,7 +54,7 @@ final class PlanGenerator {
     }
 
     /** Commits up to {@code maxWriteCount} writes, skipping those whose old or new row {@code isProtected}. */
-    void writeRows(FakeDatabase database, int maxWriteCount, BiPredicate<Integer, Row> isProtected) {
+    public void writeRows(FakeDatabase database, int maxWriteCount, BiPredicate<Integer, Row> isProtected) {
         database.beginTransaction();
         for (int remaining = random.nextInt(maxWriteCount + 1); remaining > 0; remaining--) {
             int tableId = choose(TABLE_IDS);
@@ -83,7 +83,24 @@ final class PlanGenerator {
         viewPlans.add(plan);
     }
 
-    Plan generatePlan(int depth) {
+    /** Returns a plan whose first rows an index can select: of a scan, of a join, or of each group that a join looks up. */
+    public Plan generateTopRowsPlan() {
+        Plan.JoinKind kind = choose(List.of(Plan.JoinKind.values()));
+        if (random.nextBoolean()) {
+            Plan input = random.nextBoolean() ? generateScan() : generateJoin(kind, generateScan(), generateScan());
+            return generateTopK(input, input.types().size());
+        }
+        Expression filter = random.nextBoolean() ? null : generatePredicate(4);
+        Plan firstRows = new Plan.TopK(
+                new Plan.Scan(TestPlans.INDEXED, new AccessPath.Full(), filter, TestPlans.TYPES),
+                List.of(2),
+                List.of(new SortKey(3, random.nextBoolean(), random.nextBoolean())),
+                createConstant(1L + random.nextInt(2)),
+                createConstant((long) random.nextInt(2)));
+        return TestPlans.createJoin(kind, generateScan(), random.nextInt(4), firstRows, 2);
+    }
+
+    public Plan generatePlan(int depth) {
         if (depth == 0 && !viewPlans.isEmpty() && random.nextBoolean()) {
             Plan view = choose(viewPlans);
             Expression key = createColumn(random.nextInt(view.types().size()));

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.Dataflow;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.DataflowPlan;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.DataSource;
@@ -306,6 +307,11 @@ public final class LiveStatement implements AutoCloseable {
         @Override
         public Cancellation getCancellation() {
             return host.getCancellation();
+        }
+
+        @Override
+        public DataflowLimits getLimits() {
+            return host.getDataflowLimits();
         }
 
         @Override

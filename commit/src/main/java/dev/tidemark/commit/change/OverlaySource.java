@@ -82,12 +82,12 @@ record OverlaySource(
     }
 
     private static ReadSpec extendLimit(ReadSpec spec, int rowCount) {
-        return spec.reduction() instanceof ReadSpec.TopRows(List<SortKey> order, long limit)
+        return spec.reduction() instanceof ReadSpec.TopRows(List<SortKey> order, long limit, boolean isHint)
                 ? new ReadSpec(
                         spec.tableId(),
                         spec.condition(),
                         spec.filter(),
-                        new ReadSpec.TopRows(order, LongMath.saturatedAdd(limit, rowCount)))
+                        new ReadSpec.TopRows(order, LongMath.saturatedAdd(limit, rowCount), isHint))
                 : spec;
     }
 

@@ -93,7 +93,8 @@ final class RecordingSource implements DataSource {
 
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
-        if (timestamp != currentTimestamp) {
+        // Updates cannot be applied to the first rows of a selection, so the working set holds them only as a hint.
+        if (timestamp != currentTimestamp || (spec.reduction() instanceof ReadSpec.TopRows top && !top.isHint())) {
             recordUncarried(spec);
             return remote.read(spec, timestamp);
         }

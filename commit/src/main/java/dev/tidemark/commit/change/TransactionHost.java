@@ -3,6 +3,7 @@ package dev.tidemark.commit.change;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.DataSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,10 @@ public interface TransactionHost {
     Cancellation getCancellation();
 
     RequestLimits getLimits();
+
+    default DataflowLimits getDataflowLimits() {
+        return DataflowLimits.DEFAULT;
+    }
 
     /** Appends {@code update} to the transaction's stage. */
     void stage(TableUpdate update);

@@ -34,7 +34,7 @@ public final class WorkingSet {
 
     /** Returns whether the result of {@code spec} only guides the choice of other reads, so that nothing depends on it. */
     public static boolean isHint(ReadSpec spec) {
-        return spec.reduction() instanceof ReadSpec.TopRows;
+        return spec.reduction() instanceof ReadSpec.TopRows top && top.isHint();
     }
 
     /** Adds the known rows of {@code spec} to {@code rows}, and returns the part of it that is not known, if any. */

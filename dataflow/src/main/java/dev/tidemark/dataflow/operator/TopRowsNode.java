@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It asks the replicas for the scan's first rows, and uses the answer only to choose a <em>cutoff</em> row somewhat past
  * the limit. It then loads the plan for the ordinary selection up to the cutoff, which is a small read set, and moves the
- * cutoff while too few rows come out. For a bare scan in a dataflow that will not advance, the answer itself is enough.
+ * cutoff while too few rows come out. For a bare scan in a query or a look-up, which does not advance, the answer itself is enough.
  *
  * @param order columns of the scanned table; a total order if {@code pipeline} is null
  * @param pipeline builds the plan's operators over the given scan; null for a bare scan
@@ -80,7 +80,7 @@ record TopRowsNode(
             }
             return execution.isLive() || pipeline != null
                     ? extendCutoff(timestamp)
-                    : readTopRows(selection, limit, timestamp);
+                    : readTopRows(selection, limit, false, timestamp);
         }
 
         @Override
@@ -115,7 +115,7 @@ record TopRowsNode(
         private @Nullable Row findCutoff(@Nullable Row after, int rowCount, long timestamp) {
             RowOrder comparator = new RowOrder(order);
             List<Row> hints = new ArrayList<>();
-            readTopRows(createInterval(after, null), rowCount, timestamp).drain(update -> {
+            readTopRows(createInterval(after, null), rowCount, true, timestamp).drain(update -> {
                 if (after == null || comparator.compare(update.row(), after) > 0) {
                     hints.add(update.row());
                 }
@@ -124,9 +124,9 @@ record TopRowsNode(
             return hints.size() < rowCount ? null : hints.get(rowCount - 1);
         }
 
-        private UpdateCursor readTopRows(ReadSpec spec, long rowCount, long timestamp) {
+        private UpdateCursor readTopRows(ReadSpec spec, long rowCount, boolean isHint, long timestamp) {
             ReadSpec.Reduction firstRows = new ReadSpec.TopRows(
-                    RowOrder.appendColumns(order, access.getTable().primaryKey()), rowCount);
+                    RowOrder.appendColumns(order, access.getTable().primaryKey()), rowCount, isHint);
             return execution
                     .getSource()
                     .read(new ReadSpec(spec.tableId(), spec.condition(), spec.filter(), firstRows), timestamp);

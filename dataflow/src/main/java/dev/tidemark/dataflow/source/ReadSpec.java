@@ -48,7 +48,9 @@ public record ReadSpec(
 
     /**
      * Returns at least the first {@code limit} selected rows in {@code order}, with ties broken by primary key. The result
-     * cannot be caught up, so a dataflow that will advance may use it only as a hint for choosing other reads.
+     * cannot be caught up.
+     *
+     * @param isHint whether the reader only chooses other reads by the result. Otherwise it depends on the whole selection.
      */
-    public record TopRows(List<SortKey> order, long limit) implements Reduction {}
+    public record TopRows(List<SortKey> order, long limit, boolean isHint) implements Reduction {}
 }

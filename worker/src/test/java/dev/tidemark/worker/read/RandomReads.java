@@ -52,7 +52,7 @@ record RandomReads(Random random, RandomHistory history) {
                 new Expression.Constant((long) random.nextInt(RandomHistory.MAX_AMOUNT), SqlType.INT8));
         ReadSpec.Reduction reduction = switch (random.nextInt(5)) {
             case 0 -> new ReadSpec.Accumulate(TestSchema.AMOUNT_BY_CATEGORY, null);
-            case 1, 2 -> new ReadSpec.TopRows(drawOrder(), random.nextInt(random.nextBoolean() ? 5 : 100));
+            case 1, 2 -> new ReadSpec.TopRows(drawOrder(), random.nextInt(random.nextBoolean() ? 5 : 100), false);
             default -> null;
         };
         return new ReadSpec(

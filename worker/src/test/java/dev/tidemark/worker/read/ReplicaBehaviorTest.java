@@ -64,7 +64,7 @@ class ReplicaBehaviorTest {
     @Test
     void topRowsStopEarlyInEitherDirection() {
         for (boolean descending : List.of(false, true)) {
-            var top = new ReadSpec.TopRows(List.of(new SortKey(AMOUNT, descending, descending)), 1);
+            var top = new ReadSpec.TopRows(List.of(new SortKey(AMOUNT, descending, descending)), 1, false);
             WorkerProtocol.Rows page = readFirstPage(new ReadSpec(ITEMS_ID, KeyCondition.ALL, null, top), null);
             assertThat(page.updates())
                     .containsExactly(new Update(TestSchema.createItem(descending ? ROW_COUNT - 1 : 0), 1));

@@ -1,0 +1,203 @@
+package dev.tidemark.commit.change;
+
+import static dev.tidemark.dataflow.TestPlans.CATALOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.dataflow.Dataflow;
+import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.DataflowPlan;
+import dev.tidemark.dataflow.FakeDatabase;
+import dev.tidemark.dataflow.PlanGenerator;
+import dev.tidemark.dataflow.TestPlans;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowSelector;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The catch-up, the fold and the read set of random statements, checked against evaluation from scratch. A failure names its seed. */
+class LiveTransactionPropertyTest {
+    private static final int SEED_COUNT = Integer.getInteger("seeds", 2000);
+    private static final int STEP_COUNT = 4;
+
+    @Test
+    void catchUpEqualsEvaluationFromScratch() {
+        checkSeeds(Scenario::checkCatchUp);
+    }
+
+    @Test
+    void writesOutsideTheReadSetDoNotChangeTheResult() {
+        checkSeeds(Scenario::checkReadSet);
+    }
+
+    @Test
+    void foldEqualsEvaluationFromScratch() {
+        checkSeeds(Scenario::checkFold);
+    }
+
+    private static void checkSeeds(Consumer<Scenario> check) {
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            Scenario scenario = new Scenario(seed);
+            try (LiveTransaction live = scenario.live) {
+                for (int step = 0; step < STEP_COUNT; step++) {
+                    live.evaluate();
+                    check.accept(scenario);
+                    scenario.generator.writeRows(scenario.database, 10, (_, _) -> false);
+                    live.advance(scenario.database.getTimestamp());
+                }
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed + " fails for " + scenario.plan.getPlan(), e);
+            }
+        }
+    }
+
+    private static final class Scenario {
+        final PlanGenerator generator;
+        final FakeDatabase database;
+        final ExecutablePlan plan;
+        final LiveTransaction live;
+
+        Scenario(long seed) {
+            SplittableRandom random = new SplittableRandom(seed);
+            generator = new PlanGenerator(random.nextLong(), true);
+            database = new FakeDatabase(CATALOG, seed);
+            database.setLimits(generator.generateLimits());
+            generator.writeRows(database, 100, (_, _) -> false);
+            Plan source = random.nextInt(4) == 0 ? generator.generatePlan(2) : generator.generateTopRowsPlan();
+            plan = ExecutablePlan.compile(
+                    new StatementPlan.Query(source, List.of(), source.types().size()), CATALOG);
+            RequestLimits limits =
+                    random.nextBoolean() ? RequestLimits.DEFAULT : new RequestLimits(random.nextInt(20), 1 << 20, 1024);
+            live = startTransaction(new Host(database, limits, false), new WorkingSet());
+        }
+
+        void checkCatchUp() {
+            assertThat(getResult(live)).isEqualTo(evaluateFromScratch());
+        }
+
+        void checkReadSet() {
+            List<ReadSpec> readSet = new ArrayList<>(live.getUncarriedReads().toSpecs());
+            live.getCarriedReads().stream()
+                    .map(CarriedRead::spec)
+                    .filter(spec -> !WorkingSet.isHint(spec))
+                    .forEach(readSet::add);
+            generator.writeRows(
+                    database,
+                    60,
+                    (tableId, row) -> readSet.stream()
+                            .anyMatch(spec -> spec.tableId() == tableId
+                                    && RowSelector.compile(spec).matches(row)));
+            checkCatchUp();
+        }
+
+        void checkFold() {
+            if (!live.isSmall()) {
+                return;
+            }
+            generator.writeRows(database, 10, (_, _) -> false);
+            Host sequencer = new Host(database, RequestLimits.DEFAULT, true);
+            WorkingSet workingSet = WorkingSet.of(live.getCarriedReads());
+            workingSet.advance(sequencer, live.getTimestamp(), database.getTimestamp());
+            try (LiveTransaction folded = startTransaction(sequencer, workingSet)) {
+                folded.evaluate();
+                assertThat(getResult(folded)).isEqualTo(evaluateFromScratch());
+            } catch (TooLargeException _) {
+                // The sequencer answers with a mismatch, and the gateway catches up.
+            }
+        }
+
+        private LiveTransaction startTransaction(Host host, WorkingSet workingSet) {
+            LiveTransaction transaction =
+                    new LiveTransaction(host, CATALOG, database.getTimestamp(), workingSet, host.isSequencer());
+            transaction.add(LiveStatement.create(plan, StatementContext.EMPTY, null));
+            return transaction;
+        }
+
+        /** Returns the rows, or nothing if the statement fails. */
+        private static Optional<Map<Row, Long>> getResult(LiveTransaction transaction) {
+            if (transaction.getError() != null) {
+                return Optional.empty();
+            }
+            StatementOutput output =
+                    transaction.getStatements().getFirst().getEffect().output();
+            return Optional.of(TestPlans.addUpdates(new HashMap<>(), UpdateCursor.of(output.rows())));
+        }
+
+        private Optional<Map<Row, Long>> evaluateFromScratch() {
+            try (Dataflow once = plan.getDataflow().start(database, DataflowPlan.Mode.ONE_SHOT)) {
+                Map<Row, Long> rows = TestPlans.addUpdates(new HashMap<>(), once.hydrate(database.getTimestamp()));
+                return once.getErrors().isEmpty() ? Optional.of(rows) : Optional.empty();
+            }
+        }
+    }
+
+    /** Serves the rows and the changes of {@code database}, or only its changes if {@code isSequencer}. */
+    private record Host(FakeDatabase database, RequestLimits limits, boolean isSequencer)
+            implements TransactionHost, DataSource {
+        @Override
+        public UpdateCursor read(ReadSpec spec, long timestamp) {
+            if (isSequencer) {
+                throw new TooLargeException();
+            }
+            return database.read(spec, timestamp);
+        }
+
+        @Override
+        public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+            return database.readChanges(spec, afterTimestamp, timestamp);
+        }
+
+        @Override
+        public DataSource getSource() {
+            return this;
+        }
+
+        @Override
+        public Cancellation getCancellation() {
+            return database.getCancellation();
+        }
+
+        @Override
+        public RequestLimits getLimits() {
+            return limits;
+        }
+
+        @Override
+        public DataflowLimits getDataflowLimits() {
+            return database.getLimits();
+        }
+
+        @Override
+        public void stage(TableUpdate update) {
+            throw new UnsupportedOperationException("a query stages no update");
+        }
+
+        @Override
+        public SqlError validateStage(long timestamp) {
+            throw new UnsupportedOperationException("a query has no stage");
+        }
+
+        @Override
+        public long allocateSequenceValue(int sequenceId) {
+            return database.allocateSequenceValue(sequenceId);
+        }
+
+        @Override
+        public List<Row> readSystemRelation(String name, Row arguments) {
+            return database.readSystemRelation(name, arguments);
+        }
+    }
+}
