@@ -2,7 +2,6 @@ package dev.tidemark.gateway;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.gateway.admission.Admission;
-import dev.tidemark.gateway.admission.CarrierWatchdog;
 import dev.tidemark.gateway.auth.ScramVerifier;
 import dev.tidemark.gateway.auth.UserDirectory;
 import dev.tidemark.gateway.coordinator.Coordinator;
@@ -19,6 +18,9 @@ import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.statement.Planner;
 import dev.tidemark.transport.Sockets;
 import dev.tidemark.transport.Transport;
+import dev.tidemark.transport.loop.CarrierLoop;
+import dev.tidemark.transport.loop.CarrierLoopGroup;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -26,25 +28,29 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts PostgreSQL connections, and serves each on its own virtual thread. */
+/** Accepts PostgreSQL connections, and serves each on its own virtual thread, which runs on the connection's event loop. */
 public final class Gateway implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
     private static final int ACCEPT_BACKLOG = 4096;
     private static final WriteBufferWaterMark OUTPUT_WATER_MARK = new WriteBufferWaterMark(64 << 10, 256 << 10);
     private static final int MAX_READ_BYTES = 64 << 10;
-    private static final int CORES_PER_EVENT_LOOP = 4;
+
+    /** A pipeline that exceeds the connection's current buffer size still reaches its session in one piece. */
+    private static final int MAX_READS_PER_POLL = 4;
 
     /** How long a stopping gateway lets pipelines and transactions finish. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
@@ -53,27 +59,34 @@ public final class Gateway implements AutoCloseable {
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(3);
 
     private final GatewayServices services;
-    private final EventLoopGroup eventLoops;
-    private final ExecutorService sessionThreads = Executors.newThreadPerTaskExecutor(
-            Thread.ofVirtual().name("session-", 1).factory());
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+
+    /** The running sessions, plus one until the gateway stops listening. */
+    private final AtomicInteger taskCount = new AtomicInteger(1);
+
+    private final CountDownLatch tasksEnded = new CountDownLatch(1);
+    private final AtomicBoolean closed = new AtomicBoolean();
     private final Channel listener;
-    private final CarrierWatchdog carrierWatchdog;
     private final ViewMaintenance viewMaintenance;
 
-    private Gateway(InetSocketAddress listenAddress, GatewayServices services, MeterRegistry meters) {
+    private Gateway(
+            InetSocketAddress listenAddress,
+            GatewayServices services,
+            CarrierLoopGroup eventLoops,
+            MeterRegistry meters) {
         this.services = services;
-        this.eventLoops = Sockets.createEventLoopGroup(
-                "gateway-io", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP));
-        ChannelFuture binding = createBootstrap().bind(listenAddress).awaitUninterruptibly();
+        ChannelFuture binding =
+                createBootstrap().group(eventLoops).bind(listenAddress).awaitUninterruptibly();
         if (!binding.isSuccess()) {
-            releaseThreads();
+            services.registry().close();
             throw new UncheckedIOException(new IOException(
                     "cannot listen for SQL connections on " + listenAddress + ": "
                             + binding.cause().getMessage(),
                     binding.cause()));
         }
         this.listener = binding.channel();
-        this.carrierWatchdog = new CarrierWatchdog(meters);
+        Gauge.builder("tidemark.gateway.carriers", eventLoops, CarrierLoopGroup::getCarrierCount)
+                .register(meters);
         this.viewMaintenance = ViewMaintenance.start(services.coordinator(), meters);
     }
 
@@ -82,9 +95,10 @@ public final class Gateway implements AutoCloseable {
             GatewayOptions options,
             Coordinator coordinator,
             Transport transport,
+            CarrierLoopGroup eventLoops,
             LeaderClient leader,
             MeterRegistry meters) {
-        return start(options, Admission.createDefault(meters), coordinator, transport, leader, meters);
+        return start(options, Admission.createDefault(meters), coordinator, transport, eventLoops, leader, meters);
     }
 
     static Gateway start(
@@ -92,6 +106,7 @@ public final class Gateway implements AutoCloseable {
             Admission admission,
             Coordinator coordinator,
             Transport transport,
+            CarrierLoopGroup eventLoops,
             LeaderClient leader,
             MeterRegistry meters) {
         SessionRegistry registry = new SessionRegistry(options.nodeId(), options.maxSessionCount(), meters);
@@ -113,12 +128,12 @@ public final class Gateway implements AutoCloseable {
                         users,
                         options.tlsContext(),
                         options.passwordRequired()),
+                eventLoops,
                 meters);
     }
 
     private ServerBootstrap createBootstrap() {
         return new ServerBootstrap()
-                .group(eventLoops)
                 .channel(Sockets.getServerChannelType())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
@@ -126,15 +141,35 @@ public final class Gateway implements AutoCloseable {
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, OUTPUT_WATER_MARK)
                 .childOption(
-                        ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES))
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES)
+                                .maxMessagesPerRead(MAX_READS_PER_POLL))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        ClientConnection connection = new ClientConnection(channel);
-                        channel.pipeline().addLast(connection);
-                        sessionThreads.execute(new ConnectionTask(services, connection));
+                        startSession(channel);
                     }
                 });
+    }
+
+    private void startSession(Channel channel) {
+        ClientConnection connection = new ClientConnection(channel);
+        channel.pipeline().addLast(connection);
+        channels.add(channel);
+        taskCount.incrementAndGet();
+        ((CarrierLoop) channel.eventLoop()).startThread("session", () -> {
+            try {
+                new ConnectionTask(services, connection).run();
+            } finally {
+                endTask();
+            }
+        });
+    }
+
+    private void endTask() {
+        if (taskCount.decrementAndGet() == 0) {
+            tasksEnded.countDown();
+        }
     }
 
     public int getPort() {
@@ -144,28 +179,21 @@ public final class Gateway implements AutoCloseable {
     /** Stops listening, lets running pipelines and transactions finish for a few seconds, and then cancels the rest. */
     @Override
     public void close() {
-        if (sessionThreads.isShutdown()) {
+        if (closed.getAndSet(true)) {
             return;
         }
         viewMaintenance.close();
         listener.close().awaitUninterruptibly();
-        sessionThreads.shutdown();
+        endTask();
         services.registry().startDraining();
-        if (!Uninterruptibles.awaitTerminationUninterruptibly(sessionThreads, DRAIN_TIMEOUT)) {
+        if (!Uninterruptibles.awaitUninterruptibly(tasksEnded, DRAIN_TIMEOUT)) {
             services.registry().terminateSessions();
-            if (!Uninterruptibles.awaitTerminationUninterruptibly(sessionThreads, TERMINATION_TIMEOUT)) {
+            if (!Uninterruptibles.awaitUninterruptibly(tasksEnded, TERMINATION_TIMEOUT)) {
                 LOGGER.warn("some sessions did not end within {} of their cancellation", TERMINATION_TIMEOUT);
             }
         }
-        carrierWatchdog.close();
-        releaseThreads();
-    }
-
-    private void releaseThreads() {
-        // The quiet period lets the last messages of the sessions reach their sockets.
-        eventLoops
-                .shutdownGracefully(50, TERMINATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .awaitUninterruptibly();
+        // Each loop first writes the last messages of its sessions, which are earlier in its queue.
+        channels.close().awaitUninterruptibly(TERMINATION_TIMEOUT.toMillis());
         services.registry().close();
     }
 }

@@ -7,7 +7,9 @@ import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.transport.InMemoryNetwork;
 import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Sockets;
 import dev.tidemark.transport.Transport;
+import dev.tidemark.transport.loop.CarrierLoopGroup;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.sql.Connection;
@@ -79,8 +81,10 @@ abstract class GatewayFixture {
         nodes.put(options.nodeId(), new Topology.Node(options.nodeId(), address, Set.of(Topology.Role.GATEWAY)));
         coordinator.topology = new Topology(nodes.size(), Map.copyOf(nodes), List.of());
         Transport transport = network.startNode(address);
+        CarrierLoopGroup eventLoops = new CarrierLoopGroup("gateway", 2, Sockets.createIoHandlerFactory());
+        register(() -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync());
         return register(Gateway.start(
-                options, admission, coordinator, transport, new LeaderClient(transport, List::of), meters));
+                options, admission, coordinator, transport, eventLoops, new LeaderClient(transport, List::of), meters));
     }
 
     Gateway startSecondGateway() {

@@ -130,7 +130,8 @@ final class ClientConnection {
     private void resolveAndConnect() {
         resolving = true;
         CompletableFuture.supplyAsync(
-                        () -> new InetSocketAddress(route.host(), route.port()), Thread::startVirtualThread)
+                        () -> new InetSocketAddress(route.host(), route.port()),
+                        Thread.ofPlatform().name("resolver").daemon()::start)
                 .thenAcceptAsync(this::connect, eventLoop);
     }
 

@@ -4,10 +4,12 @@ package dev.tidemark.transport;
 public enum Lane {
     /** Raft votes, heartbeats and cluster control. */
     CONTROL,
-    /** Log entries, between log replicas and to workers. */
+    /** Log entries between log replicas. */
     REPLICATION,
-    /** Commits and selective reads. */
+    /** Commits and selective reads. Its event loops also run the gateway's sessions. */
     INTERACTIVE,
     /** Scans, staged chunks and checkpoints. */
-    BULK
+    BULK,
+    /** Committed log entries for workers. No commit waits for them, so they must not delay {@link #REPLICATION}. */
+    FEED
 }

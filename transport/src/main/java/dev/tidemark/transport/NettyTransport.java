@@ -1,5 +1,7 @@
 package dev.tidemark.transport;
 
+import dev.tidemark.transport.loop.CarrierLoop;
+import dev.tidemark.transport.loop.CarrierLoopGroup;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -11,6 +13,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -24,11 +27,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Transport} over TCP. Each lane has its own event loops and its own connection to each peer. A message is
  * encoded on the event loop together with all others that are waiting, and the batch is flushed once. A call to the
- * local address runs its handler on the calling thread.
+ * local address runs its handler on the calling thread. Each loop of the interactive lane has its own connections, so a
+ * session's call and its response never leave the session's loop.
  */
 public final class NettyTransport implements Transport, MeterBinder, AutoCloseable {
     private static final long TIMER_TICK_MILLIS = 20;
@@ -40,6 +45,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     private final Bootstrap clientTemplate = new Bootstrap().channel(Sockets.getChannelType());
     private final HashedWheelTimer timer = new HashedWheelTimer(
             new DefaultThreadFactory("rpc-timeout", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS, 512, false);
+    private final CarrierLoopGroup interactiveLoops;
     private final List<LaneState> lanes;
     private volatile boolean closed;
 
@@ -52,11 +58,9 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     public NettyTransport(NodeAddress localAddress, int threadCount, PeerOptions options) {
         this.localAddress = localAddress;
         this.options = options;
+        this.interactiveLoops = new CarrierLoopGroup("rpc-interactive", threadCount, Sockets.createIoHandlerFactory());
         this.lanes = Stream.of(Lane.values())
-                .map(lane -> new LaneState(
-                        Sockets.createEventLoopGroup("rpc-" + getLabel(lane), getThreadCount(lane, threadCount)),
-                        new ConcurrentHashMap<>(),
-                        new LongAdder()))
+                .map(lane -> new LaneState(createEventLoops(lane), new ConcurrentHashMap<>(), new LongAdder()))
                 .toList();
     }
 
@@ -91,6 +95,11 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
                                     binding.cause().getMessage()),
                     binding.cause());
         }
+    }
+
+    /** Returns the event loops of the interactive lane, which stop when the transport closes. */
+    public CarrierLoopGroup getInteractiveLoops() {
+        return interactiveLoops;
     }
 
     @Override
@@ -140,18 +149,23 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
 
     private ClientConnection getConnection(NodeAddress target, Lane lane) {
         LaneState state = getLaneState(lane);
-        ClientConnection connection = state.connections().get(target);
+        CarrierLoop current = lane == Lane.INTERACTIVE ? CarrierLoop.findCurrent() : null;
+        CarrierLoop callerLoop = current != null && current.parent() == interactiveLoops ? current : null;
+        ConnectionKey key = new ConnectionKey(target, callerLoop);
+        ClientConnection connection = state.connections().get(key);
         return connection != null
                 ? connection
                 : state.connections()
                         .computeIfAbsent(
-                                target,
-                                key -> new ClientConnection(
+                                key,
+                                _ -> new ClientConnection(
                                         target,
                                         lane,
                                         options,
                                         clientTemplate,
-                                        state.eventLoops().next(),
+                                        callerLoop != null
+                                                ? callerLoop
+                                                : state.eventLoops().next(),
                                         state.sentBytes()));
     }
 
@@ -192,18 +206,24 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
         return lanes.get(lane.ordinal());
     }
 
-    private static int getThreadCount(Lane lane, int interactiveThreadCount) {
-        return switch (lane) {
-            case CONTROL -> 1;
-            case INTERACTIVE -> interactiveThreadCount;
-            case REPLICATION, BULK -> Math.max(1, interactiveThreadCount / 2);
-        };
+    private EventLoopGroup createEventLoops(Lane lane) {
+        if (lane == Lane.INTERACTIVE) {
+            return interactiveLoops;
+        }
+        return new MultiThreadIoEventLoopGroup(
+                lane == Lane.CONTROL ? 1 : Math.max(1, interactiveLoops.executorCount() / 2),
+                new DefaultThreadFactory("rpc-" + getLabel(lane), true),
+                Sockets.createIoHandlerFactory());
     }
 
     private static String getLabel(Lane lane) {
         return lane.name().toLowerCase(Locale.ROOT);
     }
 
+    /** {@code callerLoop} is null for the connection that threads outside the interactive loops share. */
+    private record ConnectionKey(
+            NodeAddress target, @Nullable CarrierLoop callerLoop) {}
+
     private record LaneState(
-            EventLoopGroup eventLoops, Map<NodeAddress, ClientConnection> connections, LongAdder sentBytes) {}
+            EventLoopGroup eventLoops, Map<ConnectionKey, ClientConnection> connections, LongAdder sentBytes) {}
 }

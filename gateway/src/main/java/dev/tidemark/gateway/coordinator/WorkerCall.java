@@ -11,6 +11,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.loop.Mailbox;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,10 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ final class WorkerCall {
     private final Context context;
     private final Sender sender;
     private final int rotation;
-    private final BlockingQueue<Attempt> finishedAttempts = new LinkedBlockingQueue<>();
+    private final Mailbox<Attempt> finishedAttempts = new Mailbox<>();
     /** The page that each unfinished partition is waiting for. */
     private final Map<Integer, Page> pages = new HashMap<>();
 
@@ -97,14 +96,10 @@ final class WorkerCall {
 
     private @Nullable Attempt awaitAttempt() {
         context.cancellation().get().throwIfCancelled();
-        try {
-            return finishedAttempts.poll(
-                    Math.min(hedgeNanos - context.platform().getNanos(), CANCELLATION_POLL_NANOS),
-                    TimeUnit.NANOSECONDS);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+        if (Thread.currentThread().isInterrupted()) {
             throw new SqlException(SqlState.ADMIN_SHUTDOWN, "the statement was interrupted");
         }
+        return finishedAttempts.poll(Math.min(hedgeNanos - context.platform().getNanos(), CANCELLATION_POLL_NANOS));
     }
 
     private void accept(Attempt attempt, WorkerProtocol.Rows rows) {

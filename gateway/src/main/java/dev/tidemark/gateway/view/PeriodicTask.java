@@ -10,7 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repeats an action on its own virtual thread until it is closed. A failure is logged, and the action tried again. */
+/** Repeats an action on its own thread until it is closed. A failure is logged, and the action tried again. */
 final class PeriodicTask implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
     private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
@@ -29,7 +29,7 @@ final class PeriodicTask implements AutoCloseable {
     }
 
     void start(Duration delay, Runnable action, Runnable cleanUp) {
-        Thread.ofVirtual().name(name).start(() -> {
+        Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
                 Duration nextDelay = Duration.ZERO;
                 while (!Uninterruptibles.awaitUninterruptibly(closed, nextDelay)) {

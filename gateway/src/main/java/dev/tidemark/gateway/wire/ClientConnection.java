@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.wire;
 
+import com.google.common.primitives.Bytes;
 import dev.tidemark.core.Cancellation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -11,6 +12,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -35,6 +38,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private final Channel channel;
     private final Queue<byte[]> chunks = new ConcurrentLinkedQueue<>();
+
+    /** Confined to the event loop. */
+    private final List<byte[]> receivedChunks = new ArrayList<>(1);
+
     private final AtomicInteger queuedBytes = new AtomicInteger();
     private volatile @Nullable Thread waitingThread;
     private volatile boolean closed;
@@ -51,12 +58,25 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (queuedBytes.addAndGet(chunk.length) > MAX_QUEUED_INPUT_BYTES) {
             channel.config().setAutoRead(false);
         }
-        chunks.add(chunk);
-        wakeUp();
+        receivedChunks.add(chunk);
+    }
+
+    /** Passes on the reads of one poll together, because a session that runs out of input starts a replication round. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!receivedChunks.isEmpty()) {
+            chunks.add(
+                    receivedChunks.size() == 1
+                            ? receivedChunks.getFirst()
+                            : Bytes.concat(receivedChunks.toArray(byte[][]::new)));
+            receivedChunks.clear();
+            wakeUp();
+        }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        channelReadComplete(context);
         closed = true;
         wakeUp();
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeadershipConfirmer {
     static final Endpoint<Request, Boolean> ENDPOINT =
-            Endpoint.of("log.confirmLeader", Lane.CONTROL, Request.class, Boolean.class);
+            Endpoint.of("log.confirmLeader", Lane.INTERACTIVE, Request.class, Boolean.class);
 
     private final Transport transport;
     private final Supplier<@Nullable Leadership> currentLeadership;

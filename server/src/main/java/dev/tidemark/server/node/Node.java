@@ -39,6 +39,9 @@ final class Node implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
     private static final Duration PID_FILE_TIMEOUT = Duration.ofSeconds(2);
 
+    /** More loops shorten their queues, but each wakes more often and batches less. See journal/session-threads.md. */
+    private static final int PROCESSORS_PER_EVENT_LOOP = 3;
+
     private final NodeConfig config;
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
     private final DataDirectory directory;
@@ -60,7 +63,8 @@ final class Node implements AutoCloseable {
         directory = register(DataDirectory.open(config));
         registry = Metrics.createRegistry();
         int processorCount = Runtime.getRuntime().availableProcessors();
-        NettyTransport transport = register(config.createTransport(config.address(), Math.max(1, processorCount / 4)));
+        NettyTransport transport = register(
+                config.createTransport(config.address(), Math.ceilDiv(processorCount, PROCESSORS_PER_EVENT_LOOP)));
         transport.bindTo(registry);
         bindPort("rpc-port", () -> {
             transport.listen(config.bindHost());
@@ -109,7 +113,7 @@ final class Node implements AutoCloseable {
         return Worker.open(options, transport, new RemoteLogFeed(transport, controller::getLogReplicas), registry);
     }
 
-    private void startGateway(ClusterCoordinator clusterCoordinator, Transport transport) throws IOException {
+    private void startGateway(ClusterCoordinator clusterCoordinator, NettyTransport transport) throws IOException {
         SecurityDirectory security = config.security();
         GatewayOptions options = new GatewayOptions(
                 config.id(),
@@ -124,7 +128,13 @@ final class Node implements AutoCloseable {
                 config.maxSessionCount());
         register(bindPort(
                 "sql-port",
-                () -> Gateway.start(options, clusterCoordinator, transport, controller.getLeaderClient(), registry)));
+                () -> Gateway.start(
+                        options,
+                        clusterCoordinator,
+                        transport,
+                        transport.getInteractiveLoops(),
+                        controller.getLeaderClient(),
+                        registry)));
     }
 
     private void registerGauges() {

@@ -1,0 +1,107 @@
+package dev.tidemark.transport.loop;
+
+import dev.tidemark.core.FailStop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop that takes turns with other virtual threads on one carrier. The loop is itself a virtual thread, so that it
+ * can continue on another carrier while a slice occupies the first. Any thread may call the methods declared here.
+ */
+public final class CarrierLoop extends ManualIoEventLoop {
+    private static final ThreadLocal<@Nullable CarrierLoop> CURRENT = new ThreadLocal<>();
+    private static final long WAIT_WITHOUT_TIMEOUT = 0;
+
+    private final RunQueue runQueue;
+    private final Executor longSlicePool;
+
+    CarrierLoop(IoEventLoopGroup group, IoHandlerFactory ioHandlers, String name, Executor longSlicePool) {
+        super(group, null, ioHandlers);
+        this.longSlicePool = longSlicePool;
+        runQueue = new RunQueue(name, this::wakeup);
+        Thread thread = VirtualThreads.createThread(
+                runQueue, name, bindToLoop(() -> FastThreadLocalThread.runWithFastThreadLocal(this::runUntilStopped)));
+        setOwningThread(thread);
+        thread.start();
+    }
+
+    /** Returns the loop that runs the calling thread, or null. */
+    public static @Nullable CarrierLoop findCurrent() {
+        return CURRENT.get();
+    }
+
+    /** As {@link LockSupport#parkNanos}, but on a loop the timeout wakes no timer thread. */
+    public static void parkNanos(long timeoutNanos) {
+        CarrierLoop loop = findCurrent();
+        Future<?> timeout = loop == null ? null : loop.scheduleUnpark(Thread.currentThread(), timeoutNanos);
+        if (timeout == null) {
+            LockSupport.parkNanos(timeoutNanos);
+        } else {
+            LockSupport.park();
+            timeout.cancel(false);
+        }
+    }
+
+    /** Starts a virtual thread on this loop. */
+    public void startThread(String name, Runnable task) {
+        VirtualThreads.createThread(new SliceScheduler(runQueue, longSlicePool), name, bindToLoop(task))
+                .start();
+    }
+
+    RunQueue getRunQueue() {
+        return runQueue;
+    }
+
+    @Override
+    protected boolean canBlock() {
+        return runQueue.isEmpty();
+    }
+
+    private Runnable bindToLoop(Runnable task) {
+        return () -> {
+            CURRENT.set(this);
+            task.run();
+        };
+    }
+
+    private @Nullable Future<?> scheduleUnpark(Thread thread, long delayNanos) {
+        if (isShuttingDown()) {
+            return null;
+        }
+        try {
+            // A loop that stops cancels its timers, which must unpark the thread as well.
+            return schedule(() -> {}, delayNanos, TimeUnit.NANOSECONDS).addListener(timer -> {
+                if (timer.isSuccess() || isShuttingDown()) {
+                    LockSupport.unpark(thread);
+                }
+            });
+        } catch (RejectedExecutionException stopped) {
+            return null;
+        }
+    }
+
+    /** The threads that one poll made runnable all run before their writes are flushed, so they share system calls. */
+    private void runUntilStopped() {
+        try {
+            while (!isTerminated()) {
+                run(WAIT_WITHOUT_TIMEOUT);
+                if (!runQueue.isEmpty()) {
+                    Thread.yield();
+                    runNonBlockingTasks(WAIT_WITHOUT_TIMEOUT);
+                }
+            }
+        } catch (RuntimeException | Error failure) {
+            FailStop.halt("an event loop failed", failure);
+        } finally {
+            runQueue.close();
+        }
+    }
+}

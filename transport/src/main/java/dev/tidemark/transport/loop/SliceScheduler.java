@@ -1,0 +1,55 @@
+package dev.tidemark.transport.loop;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Schedules one virtual thread, and the threads that it starts. After a long slice, their next few slices run in a pool
+ * instead of on the loop's carrier, so a long computation delays the loop only once.
+ */
+final class SliceScheduler implements Executor {
+    static final long LONG_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** The number of consecutive short slices after which the thread returns to its loop. */
+    static final int POOLED_SLICE_COUNT = 8;
+
+    private final Executor runQueue;
+    private final Executor pool;
+
+    /** Updated without synchronization, because it only selects between two executors. */
+    private volatile int remainingPooledCount;
+
+    SliceScheduler(Executor runQueue, Executor pool) {
+        this.runQueue = runQueue;
+        this.pool = pool;
+    }
+
+    @Override
+    public void execute(Runnable slice) {
+        Runnable timedSlice = () -> runSlice(slice);
+        if (remainingPooledCount == 0 || !tryExecuteInPool(timedSlice)) {
+            runQueue.execute(timedSlice);
+        }
+    }
+
+    private boolean tryExecuteInPool(Runnable slice) {
+        try {
+            pool.execute(slice);
+            return true;
+        } catch (RejectedExecutionException fullOrStopped) {
+            return false;
+        }
+    }
+
+    private void runSlice(Runnable slice) {
+        long startNanos = System.nanoTime();
+        slice.run();
+        int remainingCount = remainingPooledCount;
+        if (System.nanoTime() - startNanos > LONG_SLICE_NANOS) {
+            remainingPooledCount = POOLED_SLICE_COUNT;
+        } else if (remainingCount > 0) {
+            remainingPooledCount = remainingCount - 1;
+        }
+    }
+}

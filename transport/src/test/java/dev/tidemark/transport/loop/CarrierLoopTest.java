@@ -1,0 +1,162 @@
+package dev.tidemark.transport.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.transport.Sockets;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.nio.NioIoHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(60)
+class CarrierLoopTest {
+    private static final long ONE_HOUR_NANOS = TimeUnit.HOURS.toNanos(1);
+
+    private CarrierLoopGroup group;
+    private CarrierLoop loop;
+
+    static Stream<IoHandlerFactory> listIoHandlers() {
+        return Stream.of(Sockets.createIoHandlerFactory(), NioIoHandler.newFactory());
+    }
+
+    @AfterEach
+    void stopLoop() {
+        if (group != null) {
+            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listIoHandlers")
+    void losesNoWakeUpBetweenThreads(IoHandlerFactory ioHandlers) throws Exception {
+        startLoop(ioHandlers);
+        int messageCount = 5000;
+        Mailbox<Integer> requests = new Mailbox<>();
+        Mailbox<Integer> responses = new Mailbox<>();
+        CompletableFuture<CarrierLoop> echo = startThread(() -> {
+            IntStream.range(0, messageCount).forEach(_ -> responses.add(takeItem(requests)));
+            return CarrierLoop.findCurrent();
+        });
+        SplittableRandom random = new SplittableRandom(1);
+        for (int index = 0; index < messageCount; index++) {
+            spinFor(random.nextLong(50_000));
+            requests.add(index);
+            assertThat(takeItem(responses)).isEqualTo(index);
+        }
+        assertThat((Object) echo.get()).isSameAs(loop);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listIoHandlers")
+    void servesTheLoopAndOtherThreadsDuringComputations(IoHandlerFactory ioHandlers) throws Exception {
+        startLoop(ioHandlers);
+        AtomicBoolean stopped = new AtomicBoolean();
+        for (int index = 0; index < 3; index++) {
+            startThread(() -> {
+                while (!stopped.get()) {
+                    Thread.onSpinWait();
+                }
+                return null;
+            });
+        }
+        try {
+            assertThat(startThread(() -> new Mailbox<Integer>().poll(1_000_000)).get())
+                    .isNull();
+            assertThat(loop.submit(() -> 7).get()).isEqualTo(7);
+        } finally {
+            stopped.set(true);
+        }
+    }
+
+    @Test
+    void resumesAParkedThreadWhenItsLoopStops() throws Exception {
+        startLoop(Sockets.createIoHandlerFactory());
+        CompletableFuture<Thread> started = new CompletableFuture<>();
+        CompletableFuture<Integer> result = startThread(() -> {
+            started.complete(Thread.currentThread());
+            return new Mailbox<Integer>().poll(ONE_HOUR_NANOS);
+        });
+        while (started.get().getState() != Thread.State.WAITING) {
+            Thread.sleep(1);
+        }
+        stopLoop();
+        assertThat(result.get()).isNull();
+    }
+
+    @Test
+    void movesAThreadToThePoolAfterALongSliceAndBackAfterShortOnes() {
+        List<String> executors = new ArrayList<>();
+        SliceScheduler scheduler = new SliceScheduler(recordAndRun(executors, "loop"), recordAndRun(executors, "pool"));
+        scheduler.execute(() -> spinFor(2 * SliceScheduler.LONG_SLICE_NANOS));
+        do {
+            scheduler.execute(() -> {});
+        } while (executors.getLast().equals("pool"));
+        assertThat(executors)
+                .startsWith("loop", "pool")
+                .hasSizeGreaterThanOrEqualTo(SliceScheduler.POOLED_SLICE_COUNT + 2);
+    }
+
+    @Test
+    void runsSlicesOnTheLoopWhileThePoolIsFull() {
+        List<String> executors = new ArrayList<>();
+        SliceScheduler scheduler = new SliceScheduler(recordAndRun(executors, "loop"), _ -> {
+            throw new RejectedExecutionException();
+        });
+        scheduler.execute(() -> spinFor(2 * SliceScheduler.LONG_SLICE_NANOS));
+        scheduler.execute(() -> {});
+        assertThat(executors).containsExactly("loop", "loop");
+    }
+
+    private void startLoop(IoHandlerFactory ioHandlers) {
+        group = new CarrierLoopGroup("test-loop", 1, ioHandlers);
+        loop = (CarrierLoop) group.next();
+    }
+
+    private <T> CompletableFuture<T> startThread(Callable<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.startThread("test-thread", () -> {
+            try {
+                result.complete(task.call());
+            } catch (Exception failure) {
+                result.completeExceptionally(failure);
+            }
+        });
+        return result;
+    }
+
+    private static Executor recordAndRun(List<String> executors, String name) {
+        return task -> {
+            executors.add(name);
+            task.run();
+        };
+    }
+
+    private static int takeItem(Mailbox<Integer> mailbox) {
+        Integer item = null;
+        while (item == null) {
+            item = mailbox.poll(ONE_HOUR_NANOS);
+        }
+        return item;
+    }
+
+    private static void spinFor(long nanos) {
+        long endNanos = System.nanoTime() + nanos;
+        while (System.nanoTime() - endNanos < 0) {
+            Thread.onSpinWait();
+        }
+    }
+}
