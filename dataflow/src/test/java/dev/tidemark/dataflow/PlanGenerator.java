@@ -100,6 +100,16 @@ public final class PlanGenerator {
         return TestPlans.createJoin(kind, generateScan(), random.nextInt(4), firstRows, 2);
     }
 
+    /** Returns an inner or left join of two whole tables on the primary key of the second. */
+    Plan generateKeyJoin() {
+        return TestPlans.createJoin(
+                choose(List.of(Plan.JoinKind.INNER, Plan.JoinKind.LEFT)),
+                TestPlans.createScan(choose(TABLE_IDS)),
+                random.nextInt(4),
+                TestPlans.createScan(choose(List.of(TestPlans.INDEXED, TestPlans.UNINDEXED))),
+                0);
+    }
+
     public Plan generatePlan(int depth) {
         if (depth == 0 && !viewPlans.isEmpty() && random.nextBoolean()) {
             Plan view = choose(viewPlans);

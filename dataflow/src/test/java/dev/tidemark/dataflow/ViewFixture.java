@@ -32,9 +32,14 @@ final class ViewFixture {
 
     /** Returns the id of a new materialized view of {@code definition}. */
     int createView(Plan definition) {
+        return createView(definition, false);
+    }
+
+    int createView(Plan definition, boolean resultTable) {
         Catalog catalog = database.getCatalog();
         int id = catalog.nextId();
-        putView(new ViewDefinition(id, "v" + id, true, List.of(), "", Optimizer.replan(definition, catalog), Set.of()));
+        putView(new ViewDefinition(
+                id, "v" + id, true, List.of(), "", Optimizer.replan(definition, catalog), Set.of(), resultTable));
         return id;
     }
 

@@ -84,8 +84,10 @@ class ViewPropertyTest {
         }
 
         private void createView() {
-            definition = generator.generatePlan(1 + random.nextInt(2));
-            int id = views.createView(substituteViews(definition));
+            definition = random.nextInt(8) == 0
+                    ? generator.generateKeyJoin()
+                    : generator.generatePlan(1 + random.nextInt(2));
+            int id = views.createView(substituteViews(definition), random.nextInt(4) == 0);
             try {
                 views.createIndex(id, List.of(random.nextInt(definition.types().size())));
             } catch (SqlException e) {

@@ -24,6 +24,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What materialized views store, and what reading them costs. */
 class ViewStorageTest {
@@ -56,8 +58,52 @@ class ViewStorageTest {
     }
 
     @Test
-    void readByKeyDoesNotRepeatTheChangesOfASweep() {
+    void keyJoinStoresOnlyIndexesOfItsInputs() {
         int id = views.createView(JOIN);
+        views.createIndex(id, List.of(7));
+
+        assertThat(views.getView(id).listFragments()).isEmpty();
+        for (int column : List.of(0, 1, 4, 7)) {
+            long rowCountBefore = database.getReturnedRowCount();
+            Expression byKey =
+                    new Expression.Comparison(ComparisonOperator.EQUAL, createColumn(column), createConstant(5L));
+            assertThat(queryRows(new Plan.Filter(views.getView(id).plan(), byKey)))
+                    .hasSize(1);
+            assertThat(database.getReturnedRowCount() - rowCountBefore).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void joinThatFiltersOrMultipliesRowsStoresItsResult() {
+        Expression filter = new Expression.Comparison(ComparisonOperator.EQUAL, createColumn(2), createConstant(0L));
+        List<Plan> definitions = List.of(
+                new Plan.Filter(JOIN, filter),
+                TestPlans.createJoin(Plan.JoinKind.ANTI, createScan(UNINDEXED), 1, createScan(INDEXED), 0),
+                TestPlans.createJoin(Plan.JoinKind.INNER, createScan(UNINDEXED), 1, createScan(INDEXED), 1));
+
+        assertThat(definitions)
+                .allSatisfy(definition -> assertThat(
+                                views.getView(views.createView(definition)).listFragments())
+                        .hasSize(1));
+    }
+
+    @Test
+    void resultTableOfAnAggregateReplacesItsPartialAggregates() {
+        int id = views.createView(
+                new Plan.Aggregate(createScan(UNINDEXED), List.of(createColumn(2)), List.of(createCall("count"))),
+                true);
+        views.maintainCopies(() -> true, false);
+        long rowCountBefore = database.getReturnedRowCount();
+
+        assertThat(database.getCatalog().getTable(UNINDEXED).accumulations()).isEmpty();
+        assertThat(queryRows(views.getView(id).plan())).hasSize(4).containsKey(Row.of(1L, 250L));
+        assertThat(database.getReturnedRowCount() - rowCountBefore).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readByKeyDoesNotRepeatTheChangesOfASweep(boolean resultTable) {
+        int id = views.createView(JOIN, resultTable);
         views.maintainCopies(() -> true, false);
         database.beginTransaction();
         LongStream.range(1, ROW_COUNT).forEach(key -> database.deleteRow(UNINDEXED, Row.of(key)));
@@ -103,11 +149,13 @@ class ViewStorageTest {
     @Test
     void droppingViewsRemovesTheirStorage() {
         int join = views.createView(JOIN);
+        int storedJoin = views.createView(JOIN, true);
         int local = views.createView(new Plan.Aggregate(createScan(INDEXED), List.of(createColumn(2)), List.of()));
         assertThat(database.getCatalog().getTable(UNINDEXED).indexes()).hasSize(1);
         assertThat(database.getCatalog().getTable(INDEXED).accumulations()).hasSize(1);
 
         views.dropView(join);
+        views.dropView(storedJoin);
         views.dropView(local);
         assertThat(database.getCatalog().tables()).containsAllEntriesOf(TestPlans.CATALOG.tables());
         assertThat(database.getCatalog().tables().values()).noneMatch(table -> table.kind() == TableKind.ACCUMULATION);

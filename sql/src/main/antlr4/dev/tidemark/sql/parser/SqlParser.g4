@@ -44,7 +44,8 @@ definition
     | CREATE UNIQUE? INDEX CONCURRENTLY? (ifNotExists? name=identifier)? ON ONLY? qualifiedName
         (USING method=identifier)? '(' sortItem (',' sortItem)* ')'
         (INCLUDE nameList)? withOptions? where?                                       # createIndex
-    | CREATE (OR REPLACE)? MATERIALIZED? VIEW ifNotExists? qualifiedName nameList? AS query (WITH DATA)?  # createView
+    | CREATE (OR REPLACE)? MATERIALIZED? VIEW ifNotExists? qualifiedName nameList? withOptions?
+        AS query (WITH DATA)?                                                         # createView
     | DROP (TABLE | INDEX CONCURRENTLY? | MATERIALIZED? VIEW) ifExists?
         qualifiedName (',' qualifiedName)* (CASCADE | RESTRICT)?                      # drop
     | ALTER TABLE ifExists? ONLY? qualifiedName alteration (',' alteration)*          # alterTable

@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param indexes over the view's columns; only a materialized view has any
  * @param fragments the stored parts of a materialized view, or null until they are planned
+ * @param resultTable whether planning puts the result into a table even where indexes or partial aggregates of the inputs
+ *     could serve it. A read of the whole view then costs only the rows that it returns. It is off by default because one
+ *     gateway maintains that table, which lags after a large write. Turn it on for a view that is mostly read whole and
+ *     whose inputs get no large writes. See journal/materialized-views.md.
  */
 public record ViewDefinition(
         int id,
@@ -21,7 +25,8 @@ public record ViewDefinition(
         Plan plan,
         Set<Integer> dependencyIds,
         List<TableDefinition.Index> indexes,
-        @Nullable List<ViewFragment> fragments) {
+        @Nullable List<ViewFragment> fragments,
+        boolean resultTable) {
     public ViewDefinition(
             int id,
             String name,
@@ -29,8 +34,9 @@ public record ViewDefinition(
             List<String> columnNames,
             String queryText,
             Plan plan,
-            Set<Integer> dependencyIds) {
-        this(id, name, materialized, columnNames, queryText, plan, dependencyIds, List.of(), null);
+            Set<Integer> dependencyIds,
+            boolean resultTable) {
+        this(id, name, materialized, columnNames, queryText, plan, dependencyIds, List.of(), null, resultTable);
     }
 
     public List<ViewFragment> listFragments() {
@@ -39,11 +45,29 @@ public record ViewDefinition(
 
     public ViewDefinition withIndexes(List<TableDefinition.Index> newIndexes) {
         return new ViewDefinition(
-                id, name, materialized, columnNames, queryText, plan, dependencyIds, newIndexes, fragments);
+                id,
+                name,
+                materialized,
+                columnNames,
+                queryText,
+                plan,
+                dependencyIds,
+                newIndexes,
+                fragments,
+                resultTable);
     }
 
     public ViewDefinition withStorage(Plan finishingPlan, List<ViewFragment> newFragments) {
         return new ViewDefinition(
-                id, name, materialized, columnNames, queryText, finishingPlan, dependencyIds, indexes, newFragments);
+                id,
+                name,
+                materialized,
+                columnNames,
+                queryText,
+                finishingPlan,
+                dependencyIds,
+                indexes,
+                newFragments,
+                resultTable);
     }
 }

@@ -43,7 +43,8 @@ final class StoredLiterals {
                         resolver.resolvePlan(view.plan()),
                         view.dependencyIds(),
                         view.indexes(),
-                        view.fragments()));
+                        view.fragments(),
+                        view.resultTable()));
         return new Catalog(changed.version(), changed.nextId(), tables, views, changed.users(), changed.settings());
     }
 

@@ -39,7 +39,8 @@ final class ViewEditor {
                 query.names(),
                 create.queryText(),
                 plan,
-                context.getDependencyIds());
+                context.getDependencyIds(),
+                create.resultTable());
         if (replaced != null) {
             checkReplacement(editor, replaced, view);
         }

@@ -94,16 +94,7 @@ final class DefinitionBuilder {
                         queries.buildQuery(create.query()),
                         create.NO() == null);
             case CreateIndexContext create -> buildCreateIndex(create);
-            case CreateViewContext create ->
-                new Definition.CreateView(
-                        Tokens.getQualifiedName(create.qualifiedName()),
-                        create.MATERIALIZED() != null,
-                        create.REPLACE() != null,
-                        create.ifNotExists() != null,
-                        Tokens.getNames(create.nameList()),
-                        queries.buildQuery(create.query()),
-                        Tokens.getSourceText(
-                                create.query().getStart(), create.query().getStop()));
+            case CreateViewContext create -> buildCreateView(create);
             case DropContext drop ->
                 new Definition.Drop(
                         getObjectKind(drop),
@@ -207,6 +198,23 @@ final class DefinitionBuilder {
     }
 
     /** Directions, INCLUDE, storage parameters and the predicate of an index that is not unique are dropped, because they affect no result. */
+    private Definition buildCreateView(CreateViewContext create) {
+        boolean materialized = create.MATERIALIZED() != null;
+        Map<String, List<String>> options = Options.buildOptions(
+                create.withOptions() == null ? List.of() : create.withOptions().option());
+        boolean resultTable = materialized && Options.removeBoolean(options, "result_table", false);
+        Options.checkEmpty(options, materialized ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW");
+        return new Definition.CreateView(
+                Tokens.getQualifiedName(create.qualifiedName()),
+                materialized,
+                resultTable,
+                create.REPLACE() != null,
+                create.ifNotExists() != null,
+                Tokens.getNames(create.nameList()),
+                queries.buildQuery(create.query()),
+                Tokens.getSourceText(create.query().getStart(), create.query().getStop()));
+    }
+
     private Definition buildCreateIndex(CreateIndexContext context) {
         if (context.UNIQUE() != null && context.where() != null) {
             throw SqlException.createUnsupported("a unique partial index");

@@ -24,6 +24,7 @@ public sealed interface Definition extends StatementNode {
     record CreateView(
             QualifiedName name,
             boolean materialized,
+            boolean resultTable,
             boolean orReplace,
             boolean ifNotExists,
             List<String> columnNames,

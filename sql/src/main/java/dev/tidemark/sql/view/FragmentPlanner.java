@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
@@ -22,13 +23,13 @@ import org.jspecify.annotations.Nullable;
 /** Splits the plan of one materialized view into fragments and the plan that finishes them at read time. */
 final class FragmentPlanner {
     private final Catalog catalog;
-    private final String viewName;
+    private final ViewDefinition view;
     private final IntSupplier ids;
     private final List<ViewFragment> fragments = new ArrayList<>();
 
-    FragmentPlanner(Catalog catalog, String viewName, IntSupplier ids) {
+    FragmentPlanner(Catalog catalog, ViewDefinition view, IntSupplier ids) {
         this.catalog = catalog;
-        this.viewName = viewName;
+        this.view = view;
         this.ids = ids;
     }
 
@@ -36,9 +37,10 @@ final class FragmentPlanner {
         return List.copyOf(fragments);
     }
 
-    /** Returns the finishing plan of {@code definition}. The settings of {@code context}, such as the time zone, become fixed. */
-    Plan planView(Plan definition, StatementContext context) {
-        return splitOutput(bindSettings(definition, context));
+    /** Returns the finishing plan of the view. The settings of {@code context}, such as the time zone, become fixed. */
+    Plan planView(StatementContext context) {
+        Plan definition = bindSettings(view.plan(), context);
+        return !view.resultTable() && KeyJoins.isKeyJoin(definition, catalog) ? definition : splitOutput(definition);
     }
 
     private Plan bindSettings(Plan plan, StatementContext context) {
@@ -71,7 +73,7 @@ final class FragmentPlanner {
 
     private Plan splitSource(Plan plan) {
         return switch (plan) {
-            case Plan.Aggregate aggregate -> storeAggregate(aggregate);
+            case Plan.Aggregate aggregate -> storeAggregate(aggregate, view.resultTable());
             // An index on the sort columns serves the first rows of a table.
             case Plan.TopK topK when LinearPlan.collapse(topK.input()).source() instanceof Plan.Scan -> plan;
             case Plan.TopK _, Plan.Union _ -> Plans.mapInputs(plan, this::splitOutput);
@@ -82,7 +84,7 @@ final class FragmentPlanner {
     /** Stores the aggregates below a fragment, and replaces other views' rows by their definitions. */
     private Plan splitInput(Plan plan) {
         if (plan instanceof Plan.Aggregate aggregate && Plans.readsTables(plan)) {
-            return storeAggregate(aggregate);
+            return storeAggregate(aggregate, false);
         }
         if (!(plan instanceof Plan.ViewScan scan)) {
             return Plans.mapInputs(plan, this::splitInput);
@@ -95,23 +97,29 @@ final class FragmentPlanner {
     }
 
     private Plan storeRows(Plan plan) {
-        return addFragment(splitInput(plan), LinearPlan.createColumns(plan.types()), null, plan.types());
+        return addFragment(
+                splitInput(plan), LinearPlan.createColumns(plan.types()), null, plan.types(), view.resultTable());
     }
 
-    private Plan storeAggregate(Plan.Aggregate aggregate) {
+    private Plan storeAggregate(Plan.Aggregate aggregate, boolean requiresTable) {
         Plan.Aggregate split =
                 new Plan.Aggregate(splitInput(aggregate.input()), aggregate.keys(), aggregate.aggregates());
         return ExtremeLookups.listExtremes(split).isEmpty()
-                ? storeGroups(split)
-                : ExtremeLookups.replaceExtremes(split, this::storeGroups);
+                ? storeGroups(split, requiresTable)
+                : ExtremeLookups.replaceExtremes(split, groups -> storeGroups(groups, requiresTable));
     }
 
-    private Plan storeGroups(Plan.Aggregate aggregate) {
+    private Plan storeGroups(Plan.Aggregate aggregate, boolean requiresTable) {
         AggregateLayout layout = AggregateLayout.of(aggregate);
-        return addFragment(aggregate.input(), layout.keys(), layout, aggregate.types());
+        return addFragment(aggregate.input(), layout.keys(), layout, aggregate.types(), requiresTable);
     }
 
-    private Plan addFragment(Plan input, List<Expression> keys, @Nullable AggregateLayout layout, List<SqlType> types) {
+    private Plan addFragment(
+            Plan input,
+            List<Expression> keys,
+            @Nullable AggregateLayout layout,
+            List<SqlType> types,
+            boolean requiresTable) {
         List<Expression> columns = new ArrayList<>(keys);
         keys.forEach(key -> addDiscriminators(key, columns));
         if (columns.isEmpty()) {
@@ -123,13 +131,15 @@ final class FragmentPlanner {
         int groupWidth = layout == null ? keys.size() : layout.groupWidth();
         int id = ids.getAsInt();
         TableDefinition.Index copy = new TableDefinition.Index(
-                ids.getAsInt(), viewName, IntStream.range(0, groupWidth).boxed().toList());
+                ids.getAsInt(),
+                view.name(),
+                IntStream.range(0, groupWidth).boxed().toList());
         fragments.add(new ViewFragment(
-                ViewFragment.createTable(id, viewName, types, List.of(), List.of(copy)),
+                ViewFragment.createTable(id, view.name(), types, List.of(), List.of(copy)),
                 rows,
                 keyWidth,
                 layout,
-                LinearPlan.collapse(rows).source() instanceof Plan.Scan));
+                !requiresTable && LinearPlan.collapse(rows).source() instanceof Plan.Scan));
         return new Plan.ViewScan(id, new AccessPath.Full(), null, rows, groupWidth, types);
     }
 

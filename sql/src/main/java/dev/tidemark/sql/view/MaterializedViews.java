@@ -84,8 +84,8 @@ public final class MaterializedViews {
     }
 
     private ViewDefinition planView(ViewDefinition view, StatementContext context) {
-        FragmentPlanner planner = new FragmentPlanner(catalog, view.name(), () -> nextId++);
-        Plan plan = planner.planView(view.plan(), context);
+        FragmentPlanner planner = new FragmentPlanner(catalog, view, () -> nextId++);
+        Plan plan = planner.planView(context);
         return view.withStorage(plan, planner.getFragments());
     }
 
@@ -102,7 +102,12 @@ public final class MaterializedViews {
             }
             targets.forEach(this::requireKey);
         }
-        KeyTracer.listLookups(view.plan(), false).forEach(this::requireKey);
+        // A read of a key join can start from any input, and is indexed by its first column as a stored result is.
+        boolean isKeyJoin = KeyJoins.isKeyJoin(view.plan(), catalog);
+        KeyTracer.listLookups(view.plan(), isKeyJoin).forEach(this::requireKey);
+        if (isKeyJoin && !view.plan().types().isEmpty()) {
+            KeyTracer.traceColumns(view.plan(), List.of(0)).forEach(this::requireKey);
+        }
         for (ViewFragment fragment : view.listFragments()) {
             if (!fragment.local()) {
                 KeyTracer.listLookups(fragment.rows(), true).forEach(this::requireKey);
@@ -142,7 +147,7 @@ public final class MaterializedViews {
         List<TableDefinition.LocalAccumulation> accumulations = new ArrayList<>();
         for (ViewFragment fragment : fragments.values()) {
             LinearPlan rows = LinearPlan.collapse(fragment.rows());
-            if (rows.source() instanceof Plan.Scan scan && scan.tableId() == table.id()) {
+            if (fragment.local() && rows.source() instanceof Plan.Scan scan && scan.tableId() == table.id()) {
                 fragment.table()
                         .indexes()
                         .forEach(copy -> accumulations.add(new TableDefinition.LocalAccumulation(

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     is that of the local accumulation or of the table that holds the copy.
  * @param rows yields, for each input row, the {@code keyWidth} keys followed by the values to sum
  * @param layout computes the output of an aggregate; null if the output is the leading keys, repeated by their count
- * @param local whether the rows are linear in one table, whose replicas then maintain the copies
+ * @param local whether the replicas of one table, in which the rows are linear, maintain the copies
  */
 public record ViewFragment(
         TableDefinition table,

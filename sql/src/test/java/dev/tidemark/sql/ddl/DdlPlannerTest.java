@@ -66,6 +66,21 @@ class DdlPlannerTest {
     }
 
     @Test
+    void keyJoinHasAResultTableOnlyOnRequest() {
+        String query = " AS SELECT h.shipment_id, h.id, s.status FROM holds h JOIN shipments s ON s.id = h.shipment_id";
+        Catalog original = fixture.getCatalog();
+
+        fixture.applyDdl("CREATE MATERIALIZED VIEW indexed" + query);
+        assertThat(fixture.getCatalog().tables()).isEqualTo(original.tables());
+
+        fixture.applyDdl("CREATE MATERIALIZED VIEW stored WITH (result_table)" + query);
+        assertThat(fixture.getCatalog().tables()).hasSize(original.tables().size() + 1);
+
+        assertThat(fixture.describeError("CREATE VIEW plain WITH (result_table)" + query))
+                .startsWith("0A000");
+    }
+
+    @Test
     void toleratedConflictChangesNothingAndAddsANotice() {
         DdlStep.Result result = fixture.applyDdl("CREATE TABLE IF NOT EXISTS holds (a int)")
                 .getResults()

@@ -32,7 +32,7 @@ class ViewConsistencyTest {
     private static final int NODE_COUNT = 3;
     private static final int SHIPMENT_COUNT = 300;
 
-    /** Names and definitions. {@code @} becomes the prefix of the materialized or of the plain views. */
+    /** Names and definitions. {@code @} becomes the prefix of the materialized or of the plain views. A name that ends in {@code _table} selects a result table. */
     private static final List<List<String>> VIEWS = List.of(
             List.of(
                     "totals",
@@ -43,6 +43,8 @@ class ViewConsistencyTest {
             List.of("weights", "SELECT weight AS depot, count(DISTINCT status) FROM shipments GROUP BY 1"),
             List.of("heavy", "SELECT depot, weight FROM shipments WHERE weight > 5"),
             List.of("held", "SELECT h.id, s.depot, s.status FROM holds h JOIN shipments s ON s.id = h.shipment_id"),
+            List.of("held_table", "SELECT h.id, s.depot FROM holds h JOIN shipments s ON s.id = h.shipment_id"),
+            List.of("totals_table", "SELECT depot, status, count(*), sum(weight) FROM shipments GROUP BY 1, 2"),
             List.of("held_counts", "SELECT depot, count(*) AS n, max(id) FROM @held GROUP BY 1"),
             List.of(
                     "outer",
@@ -98,12 +100,17 @@ class ViewConsistencyTest {
             for (List<String> view : VIEWS) {
                 executeAll(
                         connection,
-                        "CREATE MATERIALIZED VIEW stored_" + view.getFirst() + " AS "
+                        "CREATE MATERIALIZED VIEW stored_" + view.getFirst() + " WITH (result_table = "
+                                + view.getFirst().endsWith("_table") + ") AS "
                                 + view.getLast().replace("@", "stored_"),
                         "CREATE VIEW plain_" + view.getFirst() + " AS "
                                 + view.getLast().replace("@", "plain_"));
             }
-            executeAll(connection, "CREATE INDEX ON stored_held (depot)", "CREATE INDEX ON stored_totals (status)");
+            executeAll(
+                    connection,
+                    "CREATE INDEX ON stored_held (depot)",
+                    "CREATE INDEX ON stored_held_table (depot)",
+                    "CREATE INDEX ON stored_totals (status)");
             subscribedTimestamp = readLatestTimestamp(connection);
             for (List<String> view : VIEWS) {
                 subscribedRows.put(view.getFirst(), new HashMap<>());

@@ -20,6 +20,7 @@ class ViewValidationTest extends ThreeNodeFixture {
                 "SELECT depot, sum(weight) FROM parcels GROUP BY depot",
                 "SELECT id, weight FROM parcels WHERE weight > 0",
                 "SELECT p.id, p.weight, d.region FROM parcels p JOIN depots d ON d.id = p.depot",
+                "SELECT p.id, p.weight FROM parcels p JOIN depots d ON d.id = p.depot WHERE d.region > 0",
                 "SELECT d.region, sum(p.weight) FROM parcels p JOIN depots d ON d.id = p.depot GROUP BY d.region"
             })
     void commitFailsOnlyIfAnInputOfTheViewChanged(String definition) throws SQLException {
