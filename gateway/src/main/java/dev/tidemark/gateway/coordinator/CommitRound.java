@@ -213,6 +213,9 @@ final class CommitRound {
                 results.add(live.isStaged() ? Results.take(statement, output) : Results.create(statement, output));
             }
         }
+        if (live.isStaged()) {
+            services.settling().recordStagedCommit(committed.lastTimestamp());
+        }
         workspace.markStageCommitted();
         if (newCatalog == null) {
             services.views()

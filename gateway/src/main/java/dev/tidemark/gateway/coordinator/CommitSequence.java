@@ -57,7 +57,7 @@ final class CommitSequence {
     private RoundResult runRound(@Nullable Workspace started) {
         int unitEnd = findUnitEnd();
         int endIndex = started != null ? unitEnd : findRoundEnd(unitEnd);
-        ClusterView view = services.views().getSettledView(state.getOptions().lastCommitTimestamp());
+        ClusterView view = services.getSettledView(state.getOptions().lastCommitTimestamp());
         while (true) {
             boolean isSingleUnit = endIndex == unitEnd;
             Workspace workspace = started != null ? started : new Workspace(services, state, view, !isSingleUnit);

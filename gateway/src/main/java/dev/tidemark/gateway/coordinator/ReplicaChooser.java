@@ -10,15 +10,23 @@ import java.util.concurrent.TimeUnit;
 /** Chooses replicas by what recent calls showed, and says when a call is slow enough to hedge. Any thread may call any method. */
 final class ReplicaChooser {
     private static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long BRIEF_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final int HEDGE_LATENCY_FACTOR = 4;
     private static final int SMOOTHING_FACTOR = 64;
+
+    /** The estimate of a slow read is in balance when one read in 32 exceeds it, which is about the 97th percentile. */
+    private static final int SLOW_INCREASE_DIVISOR = 16;
+
+    private static final int SLOW_DECREASE_DIVISOR = 32 * SLOW_INCREASE_DIVISOR;
 
     private final int localNodeId;
     private final Platform platform;
     private final Map<Integer, Long> suspicionEndNanos = new ConcurrentHashMap<>();
     /** Updated without synchronization, because a lost sample does not matter. */
     private volatile long averageLatencyNanos;
+
+    private volatile long slowLatencyNanos;
 
     ReplicaChooser(int localNodeId, Platform platform) {
         this.platform = platform;
@@ -49,7 +57,16 @@ final class ReplicaChooser {
         suspicionEndNanos.put(nodeId, platform.getNanos() + SUSPICION_NANOS);
     }
 
+    /** Notes an answer of {@code nodeId}, even one that lost to a hedge. A node that was only briefly slow is used again. */
+    void recordAnswer(int nodeId, long latencyNanos) {
+        if (latencyNanos < BRIEF_DELAY_NANOS && suspicionEndNanos.containsKey(nodeId)) {
+            suspicionEndNanos.remove(nodeId);
+        }
+    }
+
     void recordLatency(long nanos) {
+        long slow = Math.max(slowLatencyNanos, averageLatencyNanos);
+        slowLatencyNanos = nanos > slow ? slow + slow / SLOW_INCREASE_DIVISOR : slow - slow / SLOW_DECREASE_DIVISOR;
         long average = averageLatencyNanos;
         averageLatencyNanos = average + (nanos - average) / SMOOTHING_FACTOR;
     }
@@ -57,6 +74,11 @@ final class ReplicaChooser {
     /** Returns the hedge delay of a selective read. It follows the latency, so that overload does not double the load. */
     long getHedgeDelayNanos() {
         return Math.max(MIN_HEDGE_DELAY_NANOS, HEDGE_LATENCY_FACTOR * averageLatencyNanos);
+    }
+
+    /** Returns a latency that few recent selective reads have exceeded. */
+    long getSlowLatencyNanos() {
+        return slowLatencyNanos;
     }
 
     private boolean isSuspected(int nodeId) {

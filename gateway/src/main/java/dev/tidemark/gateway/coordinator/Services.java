@@ -22,6 +22,7 @@ record Services(
         Transport transport,
         LeaderCaller leader,
         ViewTracker views,
+        SettlingWindow settling,
         SequencerClient sequencer,
         ReplicaChooser chooser,
         SequenceCache sequences,
@@ -37,11 +38,18 @@ record Services(
                 transport,
                 leader,
                 new ViewTracker(leader, platform),
+                new SettlingWindow(),
                 sequencer,
                 new ReplicaChooser(nodeId, platform),
                 new SequenceCache(sequencer, platform),
                 ConcurrentHashMap.newKeySet(),
                 new Cancellation());
+    }
+
+    /** Returns the view at which to evaluate a write of a session that last committed at {@code sessionTimestamp}. */
+    ClusterView getSettledView(long sessionTimestamp) {
+        return settling.chooseView(
+                views.getView(), sessionTimestamp, chooser.getSlowLatencyNanos(), platform.getNanos());
     }
 
     ClusterSource openSource(

@@ -22,24 +22,15 @@ final class ViewTracker implements AutoCloseable {
     /** An idle gateway stays close enough to the end of the log for its next write to be folded. */
     private static final long POLL_INTERVAL_MILLIS = 50;
 
-    /** About how long workers can take to apply one large entry. */
-    private static final long SETTLING_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-
     private final LeaderCaller leader;
     private final Platform platform;
     private final AtomicReference<ClusterView> view =
             new AtomicReference<>(new ClusterView(0, Catalog.INITIAL, Topology.UNINITIALIZED, 0));
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("view-tracker").daemon().factory());
-    /** Updated without synchronization, because any view that this gateway has known is valid for a write. */
-    private volatile @Nullable Settling settling;
-
     private boolean callInFlight;
     /** Completed by the call after the one in flight, which may have started before its callers did. */
     private @Nullable CompletableFuture<ClusterView> nextRefresh;
-
-    /** {@code candidate} was the latest view at {@code startNanos}, and {@code settled} was so one period earlier. */
-    private record Settling(ClusterView settled, ClusterView candidate, long startNanos) {}
 
     ViewTracker(LeaderCaller leader, Platform platform) {
         this.leader = leader;
@@ -53,29 +44,6 @@ final class ViewTracker implements AutoCloseable {
 
     ClusterView getView() {
         return Objects.requireNonNull(view.get());
-    }
-
-    /**
-     * Returns the view at which to evaluate a write. Under load it is a few milliseconds old, so that workers have applied it
-     * and the write never waits for them; the sequencer folds in whatever matters of the difference. It is not older than
-     * {@code minTimestamp} unless the latest view is.
-     */
-    ClusterView getSettledView(long minTimestamp) {
-        ClusterView latest = getView();
-        long nowNanos = platform.getNanos();
-        Settling current = settling;
-        if (current == null
-                || nowNanos - current.startNanos() > 2 * SETTLING_NANOS
-                || current.settled().catalog().version() != latest.catalog().version()) {
-            settling = new Settling(latest, latest, nowNanos);
-            return latest;
-        }
-        if (nowNanos - current.startNanos() > SETTLING_NANOS) {
-            current = new Settling(current.candidate(), latest, nowNanos);
-            settling = current;
-        }
-        return latest.withTimestamp(Math.min(
-                latest.timestamp(), Math.max(minTimestamp, current.settled().timestamp())));
     }
 
     /** Returns a view that includes everything committed before the call. */

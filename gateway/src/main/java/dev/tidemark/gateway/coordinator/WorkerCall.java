@@ -198,6 +198,9 @@ final class WorkerCall {
                     attempt.response = response;
                     attempt.failure = failure instanceof CompletionException ? failure.getCause() : failure;
                     attempt.endNanos = context.platform().getNanos();
+                    if (response instanceof WorkerProtocol.Rows) {
+                        context.chooser().recordAnswer(attempt.nodeId, attempt.endNanos - attempt.startNanos);
+                    }
                     finishedAttempts.add(attempt);
                 });
     }
