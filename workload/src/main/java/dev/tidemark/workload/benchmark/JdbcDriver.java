@@ -25,7 +25,7 @@ record JdbcDriver(Database database, Trial trial, Violations violations) {
         LongAdder requestCount = new LongAdder();
         SplittableRandom seeds = new SplittableRandom(trial.seed());
         try (ClientPool pool = new ClientPool(database, Database.BULK_TIMEOUT);
-                CarrierLimit _ = CarrierLimit.ofCoreFraction(0.25)) {
+                CarrierLimit _ = CarrierLimit.ofCoreFraction(0.375)) {
             List<RetryingClient> clients =
                     pool.openClients(trial.sessionCount(), trial.benchmark() == Microbenchmark.ATOMIC_BATCH);
             long startNanos = System.nanoTime() + trial.warmup().toNanos();

@@ -16,7 +16,7 @@ import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
-/** One connection, replaced by a connection to the next host when it breaks. Confined to one thread at a time. */
+/** One connection, replaced by a connection to another host when it breaks. Confined to one thread at a time. */
 public final class Session implements AutoCloseable {
     private static final int FETCH_SIZE = 50_000;
     private static final int CONNECT_TIMEOUT_SECONDS = 3;
@@ -174,11 +174,12 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    /** Discards the connection; the next statement connects to the next host. */
+    /** Discards the connection; the next statement connects to another host, so that no single host gets all sessions. */
     public void failOver() {
         if (connection != null) {
             counters.reconnects.increment();
-            hostIndex++;
+            int hostCount = url.jdbcUrls().size();
+            hostIndex += 1 + initialHostIndex / hostCount % Math.max(1, hostCount - 1);
         }
         close();
     }
