@@ -22,7 +22,9 @@ public final class ExecutablePlan {
     private final @Nullable TableDefinition targetTable;
     private final boolean readsTables;
     private final int resultTypeHash;
+    private final boolean inPlace;
     private volatile @Nullable Bytes encoded;
+    private volatile @Nullable PlanDigest digest;
 
     private ExecutablePlan(StatementPlan plan, Catalog catalog) {
         this.plan = plan;
@@ -30,6 +32,7 @@ public final class ExecutablePlan {
         targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
         readsTables = Plans.readsTables(plan.source());
         resultTypeHash = hashTypes(listResultTypes(plan));
+        inPlace = InPlacePlan.isInPlace(plan);
     }
 
     public static ExecutablePlan compile(StatementPlan plan, Catalog catalog) {
@@ -59,6 +62,11 @@ public final class ExecutablePlan {
         return readsTables;
     }
 
+    /** Returns whether {@link InPlacePlan} can evaluate the statement. */
+    public boolean isInPlace() {
+        return inPlace;
+    }
+
     /** Returns false for a write without a RETURNING clause. */
     public boolean returnsRows() {
         return targetTable == null || !listResultTypes(plan).isEmpty();
@@ -74,6 +82,15 @@ public final class ExecutablePlan {
         if (result == null) {
             result = Bytes.wrap(CODEC.encode(plan));
             encoded = result;
+        }
+        return result;
+    }
+
+    public PlanDigest getDigest() {
+        PlanDigest result = digest;
+        if (result == null) {
+            result = PlanDigest.compute(getEncoded());
+            digest = result;
         }
         return result;
     }

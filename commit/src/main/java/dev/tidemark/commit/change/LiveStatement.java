@@ -155,7 +155,8 @@ public final class LiveStatement implements AutoCloseable {
         rows.close();
     }
 
-    List<ReadSpec> getInitialReads() {
+    /** Returns the key and index reads that every evaluation makes. */
+    public List<ReadSpec> getInitialReads() {
         return readsTables() ? Objects.requireNonNull(plan).getDataflow().getInitialReads(context) : List.of();
     }
 

@@ -7,8 +7,6 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,16 +20,8 @@ public final class Overlay {
     private final Map<Integer, Map<Bytes, RowChange>> changesByTable = new Int2ObjectArrayMap<>(2);
     private final List<TableChanges> additiveChanges = new ArrayList<>(0);
 
-    /** Returns the net changes of {@code effects}, which apply in order. */
-    public static List<TableChanges> merge(List<Effect> effects) {
-        if (effects.size() == 1) {
-            return effects.getFirst().changes();
-        }
-        List<TableChanges> tables = new ArrayList<>();
-        effects.forEach(effect -> tables.addAll(effect.changes()));
-        if (hasDistinctTables(tables)) {
-            return tables;
-        }
+    /** Returns the net changes of {@code tables}, which apply in order. */
+    public static List<TableChanges> merge(List<TableChanges> tables) {
         Overlay overlay = new Overlay();
         overlay.apply(tables);
         List<TableChanges> result = new ArrayList<>(overlay.additiveChanges);
@@ -75,11 +65,6 @@ public final class Overlay {
             }
         }
         return updates;
-    }
-
-    private static boolean hasDistinctTables(List<TableChanges> tables) {
-        IntSet tableIds = new IntOpenHashSet(2);
-        return tables.stream().allMatch(table -> tableIds.add(table.tableId()));
     }
 
     private static @Nullable RowChange compose(RowChange earlier, RowChange later) {

@@ -1,6 +1,9 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.codec.Codec;
 import java.util.List;
 
 /**
@@ -9,4 +12,17 @@ import java.util.List;
  * @param rows its RETURNING rows, or the rows of a query before they are sorted
  * @param resultTypeHash the {@link ExecutablePlan#getResultTypeHash} of the plan that produced {@code rows}
  */
-public record StatementOutput(long rowCount, List<Update> rows, boolean isQuery, int resultTypeHash) {}
+public record StatementOutput(long rowCount, List<Update> rows, boolean isQuery, int resultTypeHash) {
+    private static final Codec<StatementOutput> CODEC = Codec.of(StatementOutput.class);
+
+    public static StatementOutput decode(Bytes encoded) {
+        return CODEC.decode(encoded.getArray());
+    }
+
+    /** Returns the encoding that commit requests, responses and outcomes share. */
+    public Bytes encode() {
+        ByteWriter writer = new ByteWriter(32);
+        CODEC.write(writer, this);
+        return Bytes.wrap(writer.toByteArray());
+    }
+}

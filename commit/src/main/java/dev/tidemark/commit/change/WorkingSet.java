@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,7 @@ public final class WorkingSet {
     }
 
     /** Applies the changes in {@code (afterTimestamp, timestamp]} and returns how many there were. */
-    public long advance(DataSource source, long afterTimestamp, long timestamp) {
+    long advance(DataSource source, long afterTimestamp, long timestamp) {
         Map<Group, UpdateCursor> cursors = new LinkedHashMap<>();
         long updateCount = 0;
         try {
@@ -112,6 +113,11 @@ public final class WorkingSet {
             cursors.values().forEach(UpdateCursor::close);
         }
         return updateCount;
+    }
+
+    /** Applies {@code changes} to the result of {@code spec}, which has been added. */
+    public void applyChanges(ReadSpec spec, List<Update> changes) {
+        Objects.requireNonNull(groups.get(removeKeys(spec))).apply(UpdateCursor.of(changes));
     }
 
     /** Forgets the hints, so that the next evaluation reads current ones. */

@@ -49,6 +49,11 @@ public record Topology(long version, Map<Integer, Node> nodes, List<List<Integer
 
     /** Returns the partition of the row with {@code primaryKey}, in any table. */
     public static int getPartition(Bytes primaryKey, int partitionCount) {
-        return (int) ((Integer.toUnsignedLong(primaryKey.hashCode()) * partitionCount) >>> Integer.SIZE);
+        return getPartitionOfHash(primaryKey.hashCode(), partitionCount);
+    }
+
+    /** Returns the partition of the rows whose primary key has the hash {@code keyHash}. */
+    public static int getPartitionOfHash(int keyHash, int partitionCount) {
+        return (int) ((Integer.toUnsignedLong(keyHash) * partitionCount) >>> Integer.SIZE);
     }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 
@@ -16,7 +17,20 @@ public final class LogFormat {
     private static final Codec<PartitionRecord> PARTITION_CODEC = Codec.of(PartitionRecord.class);
     private static final Codec<ControlRecord> CONTROL_CODEC = Codec.of(ControlRecord.class);
 
+    /** The tag and the component mask of {@link PartitionRecord.Changes}. */
+    private static final byte[] CHANGES_PREFIX =
+            Arrays.copyOf(PARTITION_CODEC.encode(new PartitionRecord.Changes(0, 0, List.of())), Integer.BYTES + 1);
+
     private LogFormat() {}
+
+    /** Starts a {@link PartitionRecord.Changes}. The caller appends {@code changeCount} results of {@link EncodedChange#write}. */
+    public static void startChanges(ByteWriter section, int tableId, long timestamp, int changeCount) {
+        writeVersionIfEmpty(section);
+        section.writeRaw(CHANGES_PREFIX, 0, CHANGES_PREFIX.length);
+        section.writeSigned(tableId);
+        section.writeSigned(timestamp);
+        section.writeUnsigned(changeCount);
+    }
 
     public static void writePartitionRecord(ByteWriter section, PartitionRecord record) {
         writeRecord(section, PARTITION_CODEC, record);
@@ -49,10 +63,14 @@ public final class LogFormat {
     }
 
     private static <T> void writeRecord(ByteWriter writer, Codec<T> codec, T record) {
+        writeVersionIfEmpty(writer);
+        codec.write(writer, record);
+    }
+
+    private static void writeVersionIfEmpty(ByteWriter writer) {
         if (writer.getLength() == 0) {
             writer.writeByte(VERSION);
         }
-        codec.write(writer, record);
     }
 
     private static <T> List<T> decodeRecords(Bytes encoded, Codec<T> codec) {

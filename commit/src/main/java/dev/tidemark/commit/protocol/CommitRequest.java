@@ -1,14 +1,14 @@
 package dev.tidemark.commit.protocol;
 
 import dev.tidemark.commit.change.CarriedRead;
-import dev.tidemark.commit.change.Effect;
+import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param arrivalTimestamp a timestamp from before the gateway received the statements
  * @param statements the statements up to and including the first that fails at {@code readTimestamp}
+ * @param plans those plans of the statements that the sequencer may not have yet
  * @param error the error of the last statement at {@code readTimestamp}, if it fails
  * @param newCatalog the catalog that takes effect with the last transaction
  */
@@ -28,8 +29,9 @@ public record CommitRequest(
         long arrivalTimestamp,
         Reads reads,
         List<StatementRequest> statements,
+        Map<PlanDigest, Bytes> plans,
         @Nullable SqlError error,
-        List<Boundary> boundaries,
+        List<TransactionEnd> transactions,
         @Nullable StageCommit stage,
         @Nullable Catalog newCatalog,
         @Nullable ReservationRequest reservation)
@@ -42,11 +44,11 @@ public record CommitRequest(
      * @param live reads of dataflows that are still running on the gateway
      * @param validated reads whose results the client has seen, and which therefore must not change
      */
-    public record Reads(Folding folding, List<CarriedRead> carried, List<ReadSpec> live, List<ReadSpec> validated) {
+    public record Reads(Folding folding, CarriedReads carried, List<ReadSpec> live, List<ReadSpec> validated) {
         /** Returns the specs of the carried and live reads that the statements depend on. */
         public List<ReadSpec> listDependencies() {
             List<ReadSpec> specs = new ArrayList<>(live);
-            for (CarriedRead read : carried) {
+            for (CarriedRead read : carried.decode()) {
                 if (!WorkingSet.isHint(read.spec())) {
                     specs.add(read.spec());
                 }
@@ -57,6 +59,11 @@ public record CommitRequest(
 
     /** How the sequencer may resolve a conflict by itself. */
     public enum Folding {
+        /**
+         * Every read is carried, and every statement is blind or has a {@link Selection}: evaluate only the changed rows
+         * again, or if that is not enough, proceed as for {@link #REEVALUATE}.
+         */
+        BY_ROW,
         /** Every read is carried: update the carried rows and evaluate the statements again. */
         REEVALUATE,
         /** The one staged statement maps each input row independently: evaluate it on the new updates alone. */
@@ -68,14 +75,25 @@ public record CommitRequest(
     /**
      * One statement. A staged statement's effect has only its row count.
      *
-     * @param program present if the statement reads tables and may be folded
+     * @param program an encoded {@link Program}, present if the statement reads tables and may be folded
      * @param effect the effect at the read timestamp; absent if evaluation failed
+     * @param selection present under {@link Folding#BY_ROW} if the statement reads a table
      */
     public record StatementRequest(
-            @Nullable Program program, @Nullable Effect effect) {}
+            @Nullable Bytes program,
+            @Nullable EncodedEffect effect,
+            @Nullable Selection selection) {}
 
-    /** Everything needed to evaluate a statement again with the same random values, time and identities. */
-    public record Program(Bytes plan, StatementContext context, Map<Integer, List<Long>> sequenceValues) {}
+    /** The only read of a statement that has an {@link InPlacePlan}, and whose effect changes no key. */
+    public sealed interface Selection {
+        int tableId();
+
+        /** The row with one primary key. */
+        record ByKey(int tableId, Bytes key) implements Selection {}
+
+        /** Any rows. The effect has exactly one change per counted row, in the order of its result rows. */
+        record ByCondition(int tableId, KeyCondition condition) implements Selection {}
+    }
 
     /**
      * The end of a transaction, after {@code endIndex} statements.
@@ -83,6 +101,36 @@ public record CommitRequest(
      * @param commitPoint whether the statements so far stay committed if a later one fails
      */
     public record Boundary(int endIndex, TransactionId id, boolean commitPoint) {}
+
+    /**
+     * A {@link Boundary} as the sequencer needs it.
+     *
+     * @param idHash the hash of the key of the transaction's id
+     * @param firstId the id if it starts an outcome row, or null if the transaction shares the row of the previous one
+     */
+    public record TransactionEnd(
+            int endIndex,
+            boolean commitPoint,
+            int idHash,
+            @Nullable TransactionId firstId) {
+        public static List<TransactionEnd> encode(List<Boundary> boundaries) {
+            List<TransactionEnd> ends = new ArrayList<>(boundaries.size());
+            TransactionId firstId = null;
+            int sharingCount = 0;
+            for (Boundary boundary : boundaries) {
+                TransactionId id = boundary.id();
+                boolean sharesRow = firstId != null && id.equals(firstId.findFollower(sharingCount));
+                firstId = sharesRow ? firstId : id;
+                sharingCount = sharesRow ? sharingCount + 1 : 1;
+                ends.add(new TransactionEnd(
+                        boundary.endIndex(),
+                        boundary.commitPoint(),
+                        id.encodeKey().hashCode(),
+                        sharesRow ? null : id));
+            }
+            return ends;
+        }
+    }
 
     /**
      * The stage that holds all changes. Its transactions share one timestamp.

@@ -1,6 +1,7 @@
 package dev.tidemark.commit.protocol;
 
 import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ public sealed interface SequencerResponse {
     /**
      * The results after folding {@code updateCount} updates.
      *
-     * @param outputs those of the statements before the first that fails; for a staged statement, its corrections to the rows
+     * @param outputs the encoded {@link StatementOutput}s of the statements before the first that fails; for a staged statement, its corrections to the rows
      */
-    record Folded(List<StatementOutput> outputs, @Nullable SqlError error, long updateCount) {}
+    record Folded(List<Bytes> outputs, @Nullable SqlError error, long updateCount) {}
 }

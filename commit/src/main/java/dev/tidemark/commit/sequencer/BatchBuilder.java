@@ -1,25 +1,26 @@
 package dev.tidemark.commit.sequencer;
 
-import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.log.LogEntry;
+import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Assigns timestamps, and lays out the next log entry by partition. */
 final class BatchBuilder {
     private static final int INITIAL_SECTION_BYTES = 1024;
+    private static final int NO_TABLE = Integer.MAX_VALUE;
 
     private final TimestampClock clock;
     private final ByteWriter control = new ByteWriter(64);
@@ -29,6 +30,8 @@ final class BatchBuilder {
     private long lastTimestamp;
     private boolean hasTimestamp;
     private long sectionBytes;
+    /** By partition, the changes of a table whose record has not been started yet. All are 0 between calls. */
+    private int[] changeCounts = new int[0];
 
     /** Continues the chain at {@code previousTimestamp}, with timestamps above {@code usedTimestamp}. */
     BatchBuilder(SequencerClock clock, long previousTimestamp, long usedTimestamp) {
@@ -65,25 +68,28 @@ final class BatchBuilder {
     }
 
     void addChunk(long stageId, SequencerRequest.ChunkData chunk) {
-        addRecord(chunk.partition(), new PartitionRecord.Chunk(stageId, chunk.tableId(), chunk.updates()));
+        ByteWriter section = getSection(chunk.partition());
+        sectionBytes -= section.getLength();
+        LogFormat.writePartitionRecord(section, new PartitionRecord.Chunk(stageId, chunk.tableId(), chunk.updates()));
+        sectionBytes += section.getLength();
     }
 
-    void addChanges(long timestamp, TableChanges table, int partitionCount) {
-        List<RowChange> changes = table.changes();
-        if (changes.size() == 1) {
-            addRecord(
-                    Topology.getPartition(changes.getFirst().key(), partitionCount),
-                    new PartitionRecord.Changes(table.tableId(), timestamp, changes));
-            return;
+    /** Adds the changes of one transaction, as one record per table and partition. {@code changes} may be at any position. */
+    void addChanges(long timestamp, ChangeCursor changes, int partitionCount) {
+        if (changeCounts.length < partitionCount) {
+            changeCounts = new int[partitionCount];
         }
-        Map<Integer, List<RowChange>> changesByPartition = new HashMap<>();
-        for (RowChange change : changes) {
-            changesByPartition
-                    .computeIfAbsent(Topology.getPartition(change.key(), partitionCount), _ -> new ArrayList<>())
-                    .add(change);
+        for (int tableId = findLowestTableId(changes); tableId != NO_TABLE; ) {
+            tableId = addTableChanges(timestamp, tableId, changes, partitionCount);
         }
-        changesByPartition.forEach((partition, partitionChanges) ->
-                addRecord(partition, new PartitionRecord.Changes(table.tableId(), timestamp, partitionChanges)));
+    }
+
+    void addOutcome(long timestamp, RowChange insertion, int partitionCount) {
+        ByteWriter section = getSection(Topology.getPartition(insertion.key(), partitionCount));
+        sectionBytes -= section.getLength();
+        LogFormat.startChanges(section, SystemTables.OUTCOMES.id(), timestamp, 1);
+        EncodedChange.write(section, insertion);
+        sectionBytes += section.getLength();
     }
 
     /** Returns the entry, and starts the next one. */
@@ -106,14 +112,45 @@ final class BatchBuilder {
         return batch;
     }
 
-    private void addRecord(int partition, PartitionRecord record) {
+    /** Adds the changes of {@code tableId}, and returns the next higher id of a table in {@code changes}, or {@link #NO_TABLE}. */
+    private int addTableChanges(long timestamp, int tableId, ChangeCursor changes, int partitionCount) {
+        int nextTableId = NO_TABLE;
+        for (changes.rewind(); changes.advance(); ) {
+            if (changes.getTableId() == tableId) {
+                changeCounts[Topology.getPartitionOfHash(changes.getKeyHash(), partitionCount)]++;
+            } else if (changes.getTableId() > tableId) {
+                nextTableId = Math.min(nextTableId, changes.getTableId());
+            }
+        }
+        for (changes.rewind(); changes.advance(); ) {
+            if (changes.getTableId() == tableId) {
+                int partition = Topology.getPartitionOfHash(changes.getKeyHash(), partitionCount);
+                ByteWriter section = getSection(partition);
+                sectionBytes -= section.getLength();
+                if (changeCounts[partition] > 0) {
+                    LogFormat.startChanges(section, tableId, timestamp, changeCounts[partition]);
+                    changeCounts[partition] = 0;
+                }
+                changes.copyChange(section);
+                sectionBytes += section.getLength();
+            }
+        }
+        return nextTableId;
+    }
+
+    private static int findLowestTableId(ChangeCursor changes) {
+        int tableId = NO_TABLE;
+        for (changes.rewind(); changes.advance(); ) {
+            tableId = Math.min(tableId, changes.getTableId());
+        }
+        return tableId;
+    }
+
+    private ByteWriter getSection(int partition) {
         while (sections.size() <= partition) {
             sections.add(new ByteWriter(INITIAL_SECTION_BYTES));
         }
-        ByteWriter section = sections.get(partition);
-        sectionBytes -= section.getLength();
-        LogFormat.writePartitionRecord(section, record);
-        sectionBytes += section.getLength();
+        return sections.get(partition);
     }
 
     private static Bytes takeBytes(ByteWriter writer) {

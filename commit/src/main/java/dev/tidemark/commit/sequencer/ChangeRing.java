@@ -1,11 +1,11 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.change.TooLargeException;
+import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -24,16 +24,22 @@ final class ChangeRing {
     /** The share of the memory per change; about a fifth of it goes to the arrays, and the rest to encoded rows. */
     private static final int BYTES_PER_CHANGE = 256;
 
+    /** The difference between two positions that have the same offset in consecutive passes through the data. */
+    private static final long LAP = 1L << Integer.SIZE;
+
     private static final int SHORTCUT_SPACING = 16;
+    private static final int SEARCH_CACHE_SIZE = 256;
 
     /** A change joins a run only if its predecessor is this recent, and so in the processor's cache. */
-    private static final int MAX_RUN_GAP = 4096;
+    private static final int MAX_RUN_GAP = 16_384;
 
     private final int slotMask;
     private final long[] timestamps;
     private final int[] tableIds;
     private final int[] keyHashes;
+    /** The offset in {@link #data} in the low half, and in the high half how often the ring had wrapped around. */
     private final long[] dataPositions;
+
     private final long[] previousInTable;
     private final long[] previousInBucket;
     private final long[] newestInBucket;
@@ -47,7 +53,10 @@ final class ChangeRing {
     private final long[] shortcuts;
     private final boolean[] hasSuccessorInRun;
     private final byte[] data;
-    private final ByteWriter scratch = new ByteWriter(256);
+    /** Recent results of {@link #findFirstSequenceAfter}, by the hash of the timestamp. Many requests share their timestamp. */
+    private final long[] searchedTimestamps = new long[SEARCH_CACHE_SIZE];
+
+    private final long[] foundSequences = new long[SEARCH_CACHE_SIZE];
     private final EvictionListener listener;
     private long oldestSequence = NONE + 1;
     private long nextSequence = NONE + 1;
@@ -73,32 +82,29 @@ final class ChangeRing {
         hasSuccessorInRun = new boolean[slotCount];
         data = new byte[Math.toIntExact(maxBytes / 4 * 3)];
         this.listener = listener;
+        Arrays.fill(searchedTimestamps, Long.MIN_VALUE);
     }
 
-    /** Appends {@code change} after the change {@code previousSequence} of its table, and returns the table's newest sequence. */
-    long append(int tableId, long timestamp, RowChange change, long previousSequence) {
-        scratch.reset();
-        scratch.writeBytes(change.key().getArray());
-        writeRow(change.oldRow());
-        writeRow(change.newRow());
-        int length = scratch.getLength();
-        if (length > data.length) {
-            listener.recordEviction(tableId, timestamp);
+    /**
+     * Appends the current change of {@code changes} after the change {@code previousSequence} of its table, and returns the
+     * table's newest sequence.
+     */
+    long append(long timestamp, ChangeCursor changes, long previousSequence) {
+        if (changes.getLength() > data.length) {
+            listener.recordEviction(changes.getTableId(), timestamp);
             return previousSequence;
         }
-        long position = reserve(length);
-        System.arraycopy(scratch.getArray(), 0, data, (int) (position % data.length), length);
-        int slot = getSlot(nextSequence);
-        int bucket = getBucket(tableId, change.key());
-        timestamps[slot] = timestamp;
-        tableIds[slot] = tableId;
-        keyHashes[slot] = change.key().hashCode();
-        dataPositions[slot] = position;
+        int slot = fillSlot(changes.getTableId(), changes.getKeyHash(), timestamp, changes.getLength());
+        changes.copyChange(data, (int) dataPositions[slot]);
         previousInTable[slot] = previousSequence;
-        previousInBucket[slot] = newestInBucket[bucket];
-        linkRun(slot, newestInBucket[bucket], tableId, change.key());
-        newestInBucket[bucket] = nextSequence;
+        linkRun(slot);
         return nextSequence++;
+    }
+
+    /** Appends a change that has only a hash. No method but {@link #containsHash} may be used on its table. */
+    void appendMarker(int tableId, int keyHash, long timestamp) {
+        fillSlot(tableId, keyHash, timestamp, 0);
+        nextSequence++;
     }
 
     long getNewestSequence() {
@@ -107,6 +113,10 @@ final class ChangeRing {
 
     /** Returns the lowest sequence from which on all changes are in the ring and later than {@code afterTimestamp}. */
     long findFirstSequenceAfter(long afterTimestamp) {
+        int cacheIndex = (int) HashCommon.mix(afterTimestamp) & (SEARCH_CACHE_SIZE - 1);
+        if (searchedTimestamps[cacheIndex] == afterTimestamp) {
+            return Math.max(oldestSequence, foundSequences[cacheIndex]);
+        }
         // Most reads are recent, so the search starts at the newest changes, which are in the processor's cache.
         long distance = 1;
         while (isAfter(nextSequence - distance, afterTimestamp)) {
@@ -115,6 +125,11 @@ final class ChangeRing {
         long sequence = nextSequence;
         for (distance /= 2; distance > 0; distance /= 2) {
             sequence -= isAfter(sequence - distance, afterTimestamp) ? distance : 0;
+        }
+        // Timestamps never decrease, so the result is final once a later change exists.
+        if (sequence < nextSequence) {
+            searchedTimestamps[cacheIndex] = afterTimestamp;
+            foundSequences[cacheIndex] = sequence;
         }
         return sequence;
     }
@@ -135,27 +150,31 @@ final class ChangeRing {
         return sequences;
     }
 
+    /** Returns whether a change from {@code minSequence} on, which must be in the ring, has a key with {@code keyHash}. */
+    boolean containsHash(int tableId, int keyHash, long minSequence) {
+        return findHash(newestInBucket[getBucket(tableId, keyHash)], tableId, keyHash, minSequence) != NONE;
+    }
+
+    /** Returns the newest change of {@code key} from {@code minSequence} on, which must be in the ring, or {@link #NONE}. */
+    long findNewest(int tableId, Bytes key, long minSequence) {
+        return findKey(newestInBucket[getBucket(tableId, key.hashCode())], tableId, key, minSequence);
+    }
+
     /** Returns the net change of {@code key} from {@code minSequence} on, which must be in the ring, or null. */
     @Nullable
     RowChange findChange(int tableId, Bytes key, long minSequence) {
-        long newest = NONE;
-        long oldest = NONE;
-        for (long sequence = newestInBucket[getBucket(tableId, key)];
-                sequence >= minSequence;
-                sequence = previousInBucket[getSlot(sequence)]) {
-            if (hasKey(sequence, tableId, key)) {
-                newest = Math.max(newest, sequence);
-                sequence = findOldestInRun(sequence, minSequence);
-                oldest = sequence;
-            }
-        }
+        long newest = findNewest(tableId, key, minSequence);
         if (newest == NONE) {
             return null;
         }
-        return newest == oldest
-                ? readChange(newest)
-                : new RowChange(
-                        key, readChange(oldest).oldRow(), readChange(newest).newRow());
+        long oldest = newest;
+        for (long sequence = newest;
+                sequence != NONE;
+                sequence = findKey(previousInBucket[getSlot(oldest)], tableId, key, minSequence)) {
+            oldest = findOldestInRun(sequence, minSequence);
+        }
+        return new RowChange(
+                key, getChange(oldest).readOldRow(), getChange(newest).readNewRow());
     }
 
     /** Returns true only if the key has both an earlier change from {@code minSequence} on, and a later one. */
@@ -164,13 +183,9 @@ final class ChangeRing {
         return hasSuccessorInRun[slot] && runPositions[slot] > 0 && previousInBucket[slot] >= minSequence;
     }
 
-    Bytes readKey(long sequence) {
-        return Bytes.wrap(openReader(sequence).readBytes());
-    }
-
-    RowChange readChange(long sequence) {
-        ByteReader reader = openReader(sequence);
-        return new RowChange(Bytes.wrap(reader.readBytes()), readRow(reader), readRow(reader));
+    /** Returns a view of a change, which is valid until the next one is appended. */
+    EncodedChange getChange(long sequence) {
+        return new EncodedChange(data, (int) dataPositions[getSlot(sequence)]);
     }
 
     int getSlotCount() {
@@ -186,25 +201,34 @@ final class ChangeRing {
         return (int) sequence & slotMask;
     }
 
-    /** Evicts changes until there is a free slot and {@code length} contiguous bytes, and returns the position of those. */
-    private long reserve(int length) {
-        int contiguousLength = data.length - (int) (dataEnd % data.length);
-        long position = length <= contiguousLength ? dataEnd : dataEnd + contiguousLength;
+    /** Evicts changes until there is a free slot and {@code length} contiguous bytes, assigns both and returns the slot. */
+    private int fillSlot(int tableId, int keyHash, long timestamp, int length) {
+        long position = length <= data.length - (int) dataEnd ? dataEnd : (dataEnd & -LAP) + LAP;
         dataEnd = position + length;
         while (oldestSequence < nextSequence) {
-            int slot = getSlot(oldestSequence);
-            if (nextSequence - oldestSequence <= slotMask && dataEnd - dataPositions[slot] <= data.length) {
+            int oldestSlot = getSlot(oldestSequence);
+            if (nextSequence - oldestSequence <= slotMask && dataEnd - dataPositions[oldestSlot] <= LAP) {
                 break;
             }
-            listener.recordEviction(tableIds[slot], timestamps[slot]);
+            listener.recordEviction(tableIds[oldestSlot], timestamps[oldestSlot]);
             oldestSequence++;
         }
-        return position;
+        int slot = getSlot(nextSequence);
+        int bucket = getBucket(tableId, keyHash);
+        timestamps[slot] = timestamp;
+        tableIds[slot] = tableId;
+        keyHashes[slot] = keyHash;
+        dataPositions[slot] = position;
+        previousInBucket[slot] = newestInBucket[bucket];
+        newestInBucket[bucket] = nextSequence;
+        return slot;
     }
 
-    private void linkRun(int slot, long previous, int tableId, Bytes key) {
-        boolean continuesRun =
-                previous >= Math.max(oldestSequence, nextSequence - MAX_RUN_GAP) && hasKey(previous, tableId, key);
+    private void linkRun(int slot) {
+        long previous = previousInBucket[slot];
+        boolean continuesRun = previous >= Math.max(oldestSequence, nextSequence - MAX_RUN_GAP)
+                && hasHash(previous, tableIds[slot], keyHashes[slot])
+                && getChange(previous).hasSameKey(getChange(nextSequence));
         int previousPosition = continuesRun ? runPositions[getSlot(previous)] : 0;
         runPositions[slot] = continuesRun ? previousPosition % SHORTCUT_SPACING + 1 : 0;
         hasSuccessorInRun[slot] = false;
@@ -224,33 +248,30 @@ final class ChangeRing {
         return sequence;
     }
 
-    private boolean hasKey(long sequence, int tableId, Bytes key) {
-        int slot = getSlot(sequence);
-        if (keyHashes[slot] != key.hashCode() || tableIds[slot] != tableId) {
-            return false;
+    /** Searches a bucket backward from {@code startSequence}, inclusive. */
+    private long findKey(long startSequence, int tableId, Bytes key, long minSequence) {
+        long sequence = findHash(startSequence, tableId, key.hashCode(), minSequence);
+        while (sequence != NONE && !getChange(sequence).hasKey(key)) {
+            sequence = findHash(previousInBucket[getSlot(sequence)], tableId, key.hashCode(), minSequence);
         }
-        ByteReader reader = openReader(sequence);
-        int length = reader.readCount();
-        return Arrays.equals(
-                data, reader.getPosition(), reader.getPosition() + length, key.getArray(), 0, key.getLength());
+        return sequence;
     }
 
-    private int getBucket(int tableId, Bytes key) {
-        return (key.hashCode() + tableId) & slotMask;
+    private long findHash(long startSequence, int tableId, int keyHash, long minSequence) {
+        for (long sequence = startSequence; sequence >= minSequence; sequence = previousInBucket[getSlot(sequence)]) {
+            if (hasHash(sequence, tableId, keyHash)) {
+                return sequence;
+            }
+        }
+        return NONE;
     }
 
-    private ByteReader openReader(long sequence) {
-        int offset = (int) (dataPositions[getSlot(sequence)] % data.length);
-        return new ByteReader(data, offset, data.length - offset);
+    private boolean hasHash(long sequence, int tableId, int keyHash) {
+        int slot = getSlot(sequence);
+        return keyHashes[slot] == keyHash && tableIds[slot] == tableId;
     }
 
-    /** An absent row takes no bytes, which no encoded row does. */
-    private void writeRow(@Nullable Row row) {
-        scratch.writeBytes(row == null ? Bytes.EMPTY.getArray() : row.getEncoded());
-    }
-
-    private static @Nullable Row readRow(ByteReader reader) {
-        byte[] encoded = reader.readBytes();
-        return encoded.length == 0 ? null : Row.wrapEncoded(encoded);
+    private int getBucket(int tableId, int keyHash) {
+        return (keyHash + tableId) & slotMask;
     }
 }

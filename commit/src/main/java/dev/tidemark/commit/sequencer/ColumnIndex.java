@@ -1,13 +1,13 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.change.TooLargeException;
-import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.KeyCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +24,7 @@ final class ColumnIndex {
     private final long[] previousInBucket;
     private final long[] newestInBucket;
     private List<Integer> columns = List.of();
+    private int decodedColumnCount;
     private long oldestEntry = 1;
     private long nextEntry = 1;
 
@@ -45,6 +46,8 @@ final class ColumnIndex {
     /** Empties the index, and makes it an index of {@code newColumns}. */
     void reset(List<Integer> newColumns) {
         columns = newColumns;
+        decodedColumnCount =
+                newColumns.stream().mapToInt(column -> column + 1).max().orElse(0);
         firstSequence = Long.MAX_VALUE;
     }
 
@@ -70,22 +73,25 @@ final class ColumnIndex {
         }
     }
 
-    /** Passes each change from {@code minSequence} on that may have {@code key} before or after it to {@code consumer}. */
-    void findChanges(Bytes key, long minSequence, LongConsumer consumer) {
-        int hash = key.hashCode();
+    /**
+     * Passes {@code visitor} each change from {@code minSequence} on that has a key with {@code hash} before or after it,
+     * until {@code visitor} returns true. Returns whether it did.
+     */
+    boolean findChange(int hash, long minSequence, LongPredicate visitor) {
         for (long entry = newestInBucket[hash & slotMask];
                 entry >= oldestEntry && sequences[getSlot(entry)] >= minSequence;
                 entry = previousInBucket[getSlot(entry)]) {
-            if (hashes[getSlot(entry)] == hash) {
-                consumer.accept(sequences[getSlot(entry)]);
+            if (hashes[getSlot(entry)] == hash && visitor.test(sequences[getSlot(entry)])) {
+                return true;
             }
         }
+        return false;
     }
 
     private void addChange(long sequence) {
-        RowChange change = ring.readChange(sequence);
-        Bytes oldKey = encodeKey(change.oldRow());
-        Bytes newKey = encodeKey(change.newRow());
+        EncodedChange change = ring.getChange(sequence);
+        Bytes oldKey = encodeKey(change.readOldColumns(decodedColumnCount));
+        Bytes newKey = encodeKey(change.readNewColumns(decodedColumnCount));
         if (oldKey != null) {
             addEntry(sequence, oldKey.hashCode());
         }

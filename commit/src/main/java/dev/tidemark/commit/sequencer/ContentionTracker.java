@@ -1,42 +1,55 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Counts conflicts per row, for operators. The sequencer's thread records, and any thread may read. */
 final class ContentionTracker {
     private static final int MAX_KEY_COUNT = 4096;
     private static final int REPORTED_KEY_COUNT = 100;
 
-    private final Map<Key, AtomicLong> counts = new ConcurrentHashMap<>();
+    private final Map<Key, Counter> counters = new ConcurrentHashMap<>();
 
-    private record Key(int tableId, Row values) {}
+    private record Key(int tableId, Bytes primaryKey) {}
 
-    void recordConflict(TableDefinition table, Row row) {
-        if (counts.size() >= MAX_KEY_COUNT) {
+    /** {@code values} are those of the primary key. */
+    private record Counter(Row values, AtomicLong count) {}
+
+    /** Counts a conflict on the row with {@code primaryKey}, of which {@code row} is any version. */
+    void recordConflict(TableDefinition table, Bytes primaryKey, Row row) {
+        Key key = new Key(table.id(), primaryKey);
+        Counter counter = counters.get(key);
+        if (counter != null) {
+            counter.count().incrementAndGet();
+            return;
+        }
+        if (counters.size() >= MAX_KEY_COUNT) {
             decay();
         }
-        Row values = Row.of(table.primaryKey().stream().map(row::get).toArray());
-        counts.computeIfAbsent(new Key(table.id(), values), _ -> new AtomicLong())
-                .incrementAndGet();
+        @Nullable Object[] values = new Object[table.primaryKey().size()];
+        Arrays.setAll(values, index -> row.get(table.primaryKey().get(index)));
+        counters.put(key, new Counter(Row.of(values), new AtomicLong(1)));
     }
 
     /** Halves every count, so that old conflicts fade. */
     void decay() {
-        counts.values().removeIf(count -> count.updateAndGet(value -> value / 2) == 0);
+        counters.values().removeIf(counter -> counter.count().updateAndGet(value -> value / 2) == 0);
     }
 
     SequencerProtocol.ContendedKeys getMostContended() {
-        return new SequencerProtocol.ContendedKeys(counts.entrySet().stream()
+        return new SequencerProtocol.ContendedKeys(counters.entrySet().stream()
                 .map(entry -> new SequencerProtocol.ContendedKey(
                         entry.getKey().tableId(),
-                        entry.getKey().values(),
-                        entry.getValue().get()))
+                        entry.getValue().values(),
+                        entry.getValue().count().get()))
                 .sorted(Comparator.comparingLong(SequencerProtocol.ContendedKey::conflictCount)
                         .reversed())
                 .limit(REPORTED_KEY_COUNT)

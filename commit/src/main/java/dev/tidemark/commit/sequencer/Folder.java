@@ -1,7 +1,6 @@
 package dev.tidemark.commit.sequencer;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.commit.change.CarriedRead;
 import dev.tidemark.commit.change.ChunkBuffers;
 import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.ExecutablePlan;
@@ -14,9 +13,11 @@ import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.change.WriteExpansion;
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.EncodedEffect;
+import dev.tidemark.commit.protocol.Program;
 import dev.tidemark.commit.protocol.SequencerRequest;
-import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -26,8 +27,9 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +38,6 @@ import org.slf4j.LoggerFactory;
 /** Brings a commit request from its read timestamp to the end of the tail, with the evaluator that gateways use. */
 final class Folder {
     private static final Logger LOGGER = LoggerFactory.getLogger(Folder.class);
-    private static final int MAX_CACHED_PLAN_BYTES = 4 << 20;
 
     /** The changes that one read may examine, which takes a few milliseconds. */
     private static final int MAX_DECODED_COUNT = 16_384;
@@ -49,11 +50,7 @@ final class Folder {
 
     private final Tail tail;
     private final ContentionTracker contention;
-    private final Cache<PlanKey, ExecutablePlan> plans = Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHED_PLAN_BYTES)
-            .weigher((PlanKey key, ExecutablePlan _) -> key.encoded().getLength())
-            .executor(Runnable::run)
-            .build();
+    private final PlanRegistry plans;
 
     /**
      * The statements of a request at the end of the tail.
@@ -63,35 +60,27 @@ final class Folder {
      * @param foldedUpdateCount 0 if the request was valid as it was
      */
     record Result(
-            List<Effect> effects,
+            List<EncodedEffect> effects,
             @Nullable SqlError error,
             List<SequencerRequest.ChunkData> corrections,
             long foldedUpdateCount) {
         static Result ofUnchanged(CommitRequest request) {
             int succeededCount = request.statements().size() - (request.error() == null ? 0 : 1);
-            List<Effect> effects = new ArrayList<>(succeededCount);
+            List<EncodedEffect> effects = new ArrayList<>(succeededCount);
             request.statements()
                     .subList(0, succeededCount)
                     .forEach(statement -> effects.add(Objects.requireNonNull(statement.effect())));
             return new Result(effects, request.error(), List.of(), 0);
         }
-    }
 
-    /** Plans are long, and the vectorized array hash is several times as fast as that of {@link Bytes}. */
-    private record PlanKey(long catalogVersion, Bytes encoded) {
-        @Override
-        public int hashCode() {
-            return Arrays.hashCode(encoded.getArray());
-        }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof PlanKey key && catalogVersion == key.catalogVersion && encoded.equals(key.encoded);
+        List<Effect> decodeEffects() {
+            return effects.stream().map(EncodedEffect::decode).toList();
         }
     }
 
-    Folder(Tail tail, ContentionTracker contention) {
+    Folder(Tail tail, PlanRegistry plans, ContentionTracker contention) {
         this.tail = tail;
+        this.plans = plans;
         this.contention = contention;
     }
 
@@ -103,10 +92,11 @@ final class Folder {
             if (hasConflict(request.reads().validated(), request, catalog)) {
                 return null;
             }
-            if (!hasConflict(request.reads().listDependencies(), request, catalog)) {
+            if (!mayHaveConflict(request, catalog)) {
                 return Result.ofUnchanged(request);
             }
             return switch (request.reads().folding()) {
+                case BY_ROW -> foldByRow(request, catalog, timestamp);
                 case REEVALUATE -> reevaluate(request, catalog, timestamp);
                 case LINEAR -> foldLinear(request, state, timestamp);
                 case NONE -> null;
@@ -135,49 +125,86 @@ final class Folder {
             TableDefinition table = catalog.getTable(spec.tableId());
             List<Update> updates = tail.select(spec, table, request.readTimestamp(), getDecodingLimit(request));
             if (!updates.isEmpty()) {
-                contention.recordConflict(table, updates.getFirst().row());
+                recordConflict(table, updates);
                 return true;
             }
         }
         return false;
     }
 
+    /** The answer is exact for live reads, and for carried reads may be a false positive. */
+    private boolean mayHaveConflict(CommitRequest request, Catalog catalog) {
+        return hasConflict(request.reads().live(), request, catalog)
+                || request.reads()
+                        .carried()
+                        .mayHaveChanged(new TailFilter(tail, request.readTimestamp(), getDecodingLimit(request)));
+    }
+
+    private void recordConflict(TableDefinition table, List<Update> updates) {
+        Row row = updates.getFirst().row();
+        contention.recordConflict(table, table.encodePrimaryKey(row), row);
+    }
+
+    private @Nullable Result foldByRow(CommitRequest request, Catalog catalog, long timestamp) {
+        Result result = new RowFolder(tail, plans, contention, request, catalog, getDecodingLimit(request)).fold();
+        return result != null ? result : reevaluate(request, catalog, timestamp);
+    }
+
     private @Nullable Result reevaluate(CommitRequest request, Catalog catalog, long timestamp) {
+        List<CarriedRead> reads = request.reads().carried().decode();
+        Map<ReadSpec, List<Update>> changesByRead = new IdentityHashMap<>(reads.size());
+        long updateCount = 0;
+        for (CarriedRead read : reads) {
+            ReadSpec spec = read.spec();
+            TableDefinition table = catalog.getTable(spec.tableId());
+            List<Update> updates = WorkingSet.isHint(spec)
+                    ? List.of()
+                    : tail.select(spec, table, request.readTimestamp(), getDecodingLimit(request));
+            if (updateCount == 0 && !updates.isEmpty()) {
+                recordConflict(table, updates);
+            }
+            updateCount += updates.size();
+            changesByRead.put(spec, updates);
+        }
+        if (updateCount == 0) {
+            return Result.ofUnchanged(request);
+        }
+        WorkingSet workingSet = WorkingSet.of(reads);
+        changesByRead.forEach((spec, updates) -> workingSet.applyChanges(spec, Updates.accumulate(spec, updates)));
         TailHost host = new TailHost(tail, catalog, getDecodingLimit(request));
-        WorkingSet workingSet = WorkingSet.of(request.reads().carried());
-        workingSet.advance(host, request.readTimestamp(), timestamp);
         try (LiveTransaction transaction = new LiveTransaction(host, catalog, timestamp, workingSet, true)) {
             request.statements().forEach(statement -> transaction.add(createStatement(statement, request, catalog)));
             transaction.evaluate();
-            List<Effect> effects = new ArrayList<>(transaction.getSucceededCount());
+            List<EncodedEffect> effects = new ArrayList<>(transaction.getSucceededCount());
             transaction
                     .getStatements()
                     .subList(0, transaction.getSucceededCount())
-                    .forEach(statement -> effects.add(statement.getEffect()));
+                    .forEach(statement -> effects.add(EncodedEffect.encode(statement.getEffect())));
             // A request ends with its failing statement. If that succeeds now, the rest of its transaction is missing.
             boolean isIncomplete = transaction.getError() == null
-                    && request.boundaries().stream()
-                            .noneMatch(boundary -> boundary.commitPoint() && boundary.endIndex() == effects.size());
-            return isIncomplete ? null : new Result(effects, transaction.getError(), List.of(), host.getUpdateCount());
+                    && request.transactions().stream()
+                            .noneMatch(end -> end.commitPoint() && end.endIndex() == effects.size());
+            return isIncomplete ? null : new Result(effects, transaction.getError(), List.of(), updateCount);
         }
     }
 
     private LiveStatement createStatement(
             CommitRequest.StatementRequest statement, CommitRequest request, Catalog catalog) {
-        CommitRequest.Program program = statement.program();
-        if (program != null) {
-            return LiveStatement.createRepeated(getPlan(program, catalog), program.context(), program.sequenceValues());
+        if (statement.program() != null) {
+            Program program = Program.decode(statement.program());
+            return LiveStatement.createRepeated(
+                    plans.getPlan(program.plan(), request, catalog), program.context(), program.sequenceValues());
         }
-        Effect effect = statement.effect();
+        EncodedEffect effect = statement.effect();
         return effect != null
-                ? LiveStatement.createFixed(effect)
+                ? LiveStatement.createFixed(effect.decode())
                 : LiveStatement.createFailed(Objects.requireNonNull(request.error()));
     }
 
     private @Nullable Result foldLinear(CommitRequest request, ClusterState state, long timestamp) {
         CommitRequest.StatementRequest statement = request.statements().getFirst();
-        CommitRequest.Program program = Objects.requireNonNull(statement.program());
-        ExecutablePlan plan = getPlan(program, state.catalog());
+        Program program = Program.decode(Objects.requireNonNull(statement.program()));
+        ExecutablePlan plan = plans.getPlan(program.plan(), request, state.catalog());
         TailHost host = new TailHost(tail, state.catalog(), getDecodingLimit(request));
         List<Update> outputs = new ArrayList<>();
         try (Dataflow dataflow =
@@ -187,7 +214,8 @@ final class Folder {
                 return null;
             }
         }
-        long rowCount = Objects.requireNonNull(statement.effect()).output().rowCount();
+        long rowCount =
+                Objects.requireNonNull(statement.effect()).decode().output().rowCount();
         List<Update> rows = new ArrayList<>();
         List<TableUpdate> updates = new ArrayList<>();
         for (Update output : outputs) {
@@ -206,11 +234,24 @@ final class Folder {
         updates.forEach(corrections::add);
         Effect effect = new Effect(
                 List.of(), new StatementOutput(rowCount, Updates.consolidate(rows), false, plan.getResultTypeHash()));
-        return new Result(List.of(effect), null, corrections.copyChunks(), host.getUpdateCount());
+        return new Result(List.of(EncodedEffect.encode(effect)), null, corrections.copyChunks(), host.getUpdateCount());
     }
 
-    private ExecutablePlan getPlan(CommitRequest.Program program, Catalog catalog) {
-        return plans.get(
-                new PlanKey(catalog.version(), program.plan()), key -> ExecutablePlan.decode(key.encoded(), catalog));
+    private record TailFilter(Tail tail, long afterTimestamp, int maxDecodedCount)
+            implements CarriedReads.ChangeFilter {
+        @Override
+        public boolean mayHaveChangedTable(int tableId) {
+            return tail.mayHaveChangedTable(tableId, afterTimestamp);
+        }
+
+        @Override
+        public boolean mayHaveChangedKey(int tableId, int keyHash) {
+            return tail.mayHaveChangedKey(tableId, keyHash, afterTimestamp);
+        }
+
+        @Override
+        public boolean mayHaveChangedColumnKey(int tableId, List<Integer> columns, int keyHash) {
+            return tail.mayHaveChangedColumnKey(tableId, columns, keyHash, afterTimestamp, maxDecodedCount);
+        }
     }
 }

@@ -1,20 +1,21 @@
 package dev.tidemark.commit.sequencer;
 
-import com.google.common.collect.Lists;
-import dev.tidemark.commit.change.Effect;
-import dev.tidemark.commit.change.Overlay;
-import dev.tidemark.commit.change.StatementOutput;
-import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.outcome.OutcomeRow;
 import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.CommitRequest.TransactionEnd;
+import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class Ledger {
 
     private final BatchBuilder builder;
     private final Tail tail;
+    private final ChangeMerger merger = new ChangeMerger();
     private final Queue<Batch> finishedBatches = new ArrayDeque<>();
     private ClusterState state;
     private boolean mustEndEntry;
@@ -59,40 +61,36 @@ final class Ledger {
                 record instanceof ControlRecord.CatalogChanged || record instanceof ControlRecord.StageCommitted;
     }
 
-    void appendChanges(long timestamp, TableChanges changes) {
-        builder.addChanges(timestamp, changes, state.topology().getPartitionCount());
-        if (changes.additive()) {
-            tail.invalidate(changes.tableId(), timestamp);
-        } else {
-            tail.append(timestamp, changes);
-        }
-    }
-
     void appendChunks(long stageId, List<SequencerRequest.ChunkData> chunks) {
         chunks.forEach(chunk -> builder.addChunk(stageId, chunk));
     }
 
     /** Appends the transactions of {@code request} up to its last commit point that {@code result} reaches, and returns their timestamps. */
     List<Long> appendTransactions(CommitRequest request, Folder.Result result) {
-        List<CommitRequest.Boundary> boundaries = request.boundaries();
-        int committedCount = boundaries.size();
-        while (committedCount > 0 && !isReached(boundaries.get(committedCount - 1), result)) {
+        List<TransactionEnd> transactions = request.transactions();
+        int committedCount = transactions.size();
+        while (committedCount > 0 && !isReached(transactions.get(committedCount - 1), result)) {
             committedCount--;
         }
         CommitRequest.StageCommit stage = request.stage();
         List<Long> timestamps = new ArrayList<>(committedCount);
+        OutcomeRow outcomes = null;
         int startIndex = 0;
-        for (CommitRequest.Boundary boundary : boundaries.subList(0, committedCount)) {
-            long timestamp = stage != null && !timestamps.isEmpty() ? timestamps.getFirst() : takeTimestamp();
-            List<Effect> effects = result.effects().subList(startIndex, boundary.endIndex());
-            Overlay.merge(effects).forEach(changes -> appendChanges(timestamp, changes));
-            List<StatementOutput> outputs = Lists.transform(effects, Effect::output);
-            appendChanges(
-                    timestamp,
-                    new Outcome(boundary.id(), timestamp, true, outputs, stage == null ? 0 : stage.stageId())
-                            .toChanges());
+        for (int index = 0; index < committedCount; index++) {
+            TransactionEnd transaction = transactions.get(index);
+            long timestamp = stage != null && index > 0 ? timestamps.getFirst() : takeTimestamp();
+            List<EncodedEffect> effects = result.effects().subList(startIndex, transaction.endIndex());
+            appendChanges(timestamp, merger.merge(effects));
+            if (transaction.firstId() != null) {
+                outcomes = OutcomeRow.startCommitted(transaction.firstId(), stage == null ? 0 : stage.stageId());
+            }
+            addOutcome(Objects.requireNonNull(outcomes), effects);
+            markTransactionId(transaction.idHash(), timestamp);
+            if (index + 1 == committedCount || transactions.get(index + 1).firstId() != null) {
+                builder.addOutcome(timestamp, outcomes.createInsertion(timestamp), getPartitionCount());
+            }
             timestamps.add(timestamp);
-            startIndex = boundary.endIndex();
+            startIndex = transaction.endIndex();
         }
         if (result.error() == null && stage != null) {
             commitStage(stage, result.corrections());
@@ -103,9 +101,16 @@ final class Ledger {
         return timestamps;
     }
 
-    /** Makes requests for {@code id} that read before {@code timestamp} end in a mismatch, without recording an outcome. */
-    void markOutcomeKey(TransactionId id, long timestamp) {
-        tail.append(timestamp, Outcome.createFence(id, timestamp).toChanges());
+    /** Records that {@code id} will never commit. */
+    void appendFence(TransactionId id, long timestamp) {
+        RowChange insertion = OutcomeRow.createFence(id, timestamp);
+        builder.addOutcome(timestamp, insertion, getPartitionCount());
+        markTransactionId(insertion.key().hashCode(), timestamp);
+    }
+
+    /** Makes the requests that read before {@code timestamp}, and have an id with the hash {@code idHash}, end in a mismatch. */
+    void markTransactionId(int idHash, long timestamp) {
+        tail.appendMarker(SystemTables.OUTCOMES.id(), idHash, timestamp);
     }
 
     /** Sends {@code response} when everything appended so far has committed. */
@@ -130,6 +135,22 @@ final class Ledger {
         return evenIfEmpty || !builder.isEmpty() ? builder.build() : null;
     }
 
+    private void appendChanges(long timestamp, ChangeCursor changes) {
+        tail.append(timestamp, changes);
+        builder.addChanges(timestamp, changes, getPartitionCount());
+    }
+
+    private static void addOutcome(OutcomeRow outcomes, List<EncodedEffect> effects) {
+        outcomes.addTransaction(effects.size());
+        for (EncodedEffect effect : effects) {
+            outcomes.addOutput(effect.output());
+        }
+    }
+
+    private int getPartitionCount() {
+        return state.topology().getPartitionCount();
+    }
+
     private void commitStage(CommitRequest.StageCommit stage, List<SequencerRequest.ChunkData> corrections) {
         appendChunks(stage.stageId(), stage.finalChunks());
         appendChunks(stage.stageId(), corrections);
@@ -138,7 +159,8 @@ final class Ledger {
         corrections.forEach(chunk -> tail.invalidate(chunk.tableId(), getLastTimestamp()));
     }
 
-    private static boolean isReached(CommitRequest.Boundary boundary, Folder.Result result) {
-        return boundary.commitPoint() && boundary.endIndex() <= result.effects().size();
+    private static boolean isReached(TransactionEnd transaction, Folder.Result result) {
+        return transaction.commitPoint()
+                && transaction.endIndex() <= result.effects().size();
     }
 }

@@ -1,12 +1,12 @@
 package dev.tidemark.commit.sequencer;
 
-import dev.tidemark.commit.change.Effect;
+import com.google.common.collect.Lists;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -44,6 +44,7 @@ public final class Sequencer {
     private final Ledger ledger;
     private final Folder folder;
     private final ContentionTracker contention = new ContentionTracker();
+    private final PlanRegistry plans = new PlanRegistry();
     private final Reservations reservations = new Reservations();
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
     private List<Pending<CommitRequest>> deferredCommits = new ArrayList<>();
@@ -64,7 +65,7 @@ public final class Sequencer {
         this.metrics = metrics;
         tail = new Tail(state.lastTimestamp(), maxTailBytes);
         ledger = new Ledger(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
-        folder = new Folder(tail, contention);
+        folder = new Folder(tail, plans, contention);
         lastDecayMicros = clock.getMonotonicMicros();
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
     }
@@ -73,6 +74,7 @@ public final class Sequencer {
     public void submit(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {
         switch (request) {
             case CommitRequest commit -> {
+                plans.registerAll(commit.plans());
                 orderCommit(new Pending<>(commit, recipient));
                 resumeDeferredCommits();
             }
@@ -161,18 +163,19 @@ public final class Sequencer {
         if (request.catalogVersion() != state.catalog().version()) {
             return new SequencerResponse.CatalogMismatch();
         }
-        for (CommitRequest.Boundary boundary : request.boundaries()) {
-            if (mayHaveOutcome(boundary.id(), request.readTimestamp())) {
+        for (CommitRequest.TransactionEnd transaction : request.transactions()) {
+            if (mayHaveOutcome(transaction.idHash(), request.readTimestamp())) {
                 return createMismatch(false, 0);
             }
-            if (boundary.id() instanceof TransactionId.Session session
+            if (transaction.firstId() instanceof TransactionId.Session session
                     && state.fencedSessionIds().contains(session.sessionId())) {
                 return refuse(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "session " + session.sessionId()
                                 + " can no longer write, because another session has looked up its outcomes");
             }
-            if (boundary.id() instanceof TransactionId.Request && request.arrivalTimestamp() < state.outcomesSince()) {
+            if (transaction.firstId() instanceof TransactionId.Request
+                    && request.arrivalTimestamp() < state.outcomesSince()) {
                 return refuse(
                         SqlState.SERIALIZATION_FAILURE,
                         "the transaction has a request id and ran for longer than outcomes are retained");
@@ -188,7 +191,7 @@ public final class Sequencer {
 
     /** Returns null if the request must wait for a reservation to end. */
     private @Nullable SequencerResponse commitUnlessDeferred(CommitRequest request, Folder.Result result) {
-        if (!reservations.isEmpty() && reservations.defers(request, result.effects())) {
+        if (!reservations.isEmpty() && reservations.defers(request, result.decodeEffects())) {
             return null;
         }
         List<Long> timestamps = ledger.appendTransactions(request, result);
@@ -197,7 +200,9 @@ public final class Sequencer {
         if (result.foldedUpdateCount() > 0) {
             metrics.folds().increment();
             folded = new SequencerResponse.Folded(
-                    result.effects().stream().map(Effect::output).toList(), result.error(), result.foldedUpdateCount());
+                    Lists.transform(result.effects(), EncodedEffect::output),
+                    result.error(),
+                    result.foldedUpdateCount());
         }
         return new SequencerResponse.Committed(
                 timestamps, folded, result.error() == null ? ledger.getLastTimestamp() : ledger.takeTimestamp());
@@ -215,7 +220,7 @@ public final class Sequencer {
         // The commits that the previous reservation deferred go first, or consecutive reservations could starve them.
         if (releaseReservation(request)
                 || reservations.defers(
-                        request, Folder.Result.ofUnchanged(request).effects())) {
+                        request, Folder.Result.ofUnchanged(request).decodeEffects())) {
             return null;
         }
         long delayMicros = reservations.tryGrant(request, terms, clock.getMonotonicMicros());
@@ -254,17 +259,16 @@ public final class Sequencer {
 
     private SequencerResponse appendBarrier(SequencerRequest.Barrier barrier) {
         long timestamp = ledger.takeTimestamp();
-        barrier.ids().forEach(id -> ledger.markOutcomeKey(id, timestamp));
+        barrier.ids().forEach(id -> ledger.markTransactionId(id.encodeKey().hashCode(), timestamp));
         return new Done(timestamp, 0);
     }
 
     private SequencerResponse appendFence(SequencerRequest.Fence fence) {
-        if (mayHaveOutcome(fence.id(), fence.readTimestamp())) {
+        if (mayHaveOutcome(fence.id().encodeKey().hashCode(), fence.readTimestamp())) {
             return createMismatch(false, 0);
         }
         long timestamp = ledger.takeTimestamp();
-        ledger.appendChanges(
-                timestamp, Outcome.createFence(fence.id(), timestamp).toChanges());
+        ledger.appendFence(fence.id(), timestamp);
         return new Done(timestamp, 0);
     }
 
@@ -294,8 +298,9 @@ public final class Sequencer {
         return new Done(ledger.takeTimestamp(), 0);
     }
 
-    private boolean mayHaveOutcome(TransactionId id, long readTimestamp) {
-        return tail.mayHaveChanged(SystemTables.OUTCOMES.id(), id.encodeKey(), readTimestamp);
+    /** A collision of hashes costs only a mismatch. */
+    private boolean mayHaveOutcome(int idHash, long readTimestamp) {
+        return tail.mayHaveChangedKey(SystemTables.OUTCOMES.id(), idHash, readTimestamp);
     }
 
     private SequencerResponse createMismatch(boolean reserved, long retryDelayMicros) {

@@ -1,9 +1,10 @@
 package dev.tidemark.commit.sequencer;
 
-import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.change.Updates;
+import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -20,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The most recent changes, including those that are still being replicated, bounded in bytes.
@@ -50,11 +52,21 @@ final class Tail {
         ring = new ChangeRing(maxBytes, this::invalidate);
     }
 
-    void append(long timestamp, TableChanges changes) {
-        TableTail table = getTable(changes.tableId());
-        for (RowChange change : changes.changes()) {
-            table.newestSequence = ring.append(changes.tableId(), timestamp, change, table.newestSequence);
+    /** Appends the remaining changes of {@code changes}. An additive one only invalidates its table. */
+    void append(long timestamp, ChangeCursor changes) {
+        while (changes.advance()) {
+            if (changes.isAdditive()) {
+                invalidate(changes.getTableId(), timestamp);
+            } else {
+                TableTail table = getTable(changes.getTableId());
+                table.newestSequence = ring.append(timestamp, changes, table.newestSequence);
+            }
         }
+    }
+
+    /** Appends a change of which only {@link #mayHaveChangedKey} learns, to a table that is not otherwise read. */
+    void appendMarker(int tableId, int keyHash, long timestamp) {
+        ring.appendMarker(tableId, keyHash, timestamp);
     }
 
     /** Notes that the table changed at {@code timestamp} in ways that the tail does not hold. */
@@ -75,10 +87,68 @@ final class Tail {
         }
     }
 
-    /** Returns whether the row with {@code key} may have changed after {@code afterTimestamp}. */
-    boolean mayHaveChanged(int tableId, Bytes key, long afterTimestamp) {
-        return getTable(tableId).lacksChanges(afterTimestamp, bounds -> bounds.contains(key))
-                || ring.findChange(tableId, key, ring.findFirstSequenceAfter(afterTimestamp)) != null;
+    /** Returns whether any row of the table may have changed after {@code afterTimestamp}. */
+    boolean mayHaveChangedTable(int tableId, long afterTimestamp) {
+        TableTail table = getTable(tableId);
+        return table.lacksAnyChange(afterTimestamp) || ring.isAfter(table.newestSequence, afterTimestamp);
+    }
+
+    /** Returns whether a row whose primary key has the hash {@code keyHash} may have changed after {@code afterTimestamp}. */
+    boolean mayHaveChangedKey(int tableId, int keyHash, long afterTimestamp) {
+        return getTable(tableId).lacksAnyChange(afterTimestamp)
+                || ring.containsHash(tableId, keyHash, ring.findFirstSequenceAfter(afterTimestamp));
+    }
+
+    /** The same for a row whose {@code columns} have a key with the hash {@code keyHash} before or after the change. */
+    boolean mayHaveChangedColumnKey(
+            int tableId, List<Integer> columns, int keyHash, long afterTimestamp, int maxDecodedCount) {
+        if (!mayHaveChangedTable(tableId, afterTimestamp)) {
+            return false;
+        }
+        long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
+        ColumnIndex index = getTable(tableId).lacksAnyChange(afterTimestamp)
+                ? null
+                : findIndex(tableId, columns, minSequence, maxDecodedCount);
+        return index == null || index.findChange(keyHash, minSequence, _ -> true);
+    }
+
+    /** Returns whether the table has changes after {@code afterTimestamp} that were staged or have been evicted. */
+    boolean lacksAnyChange(int tableId, long afterTimestamp) {
+        return getTable(tableId).lacksAnyChange(afterTimestamp);
+    }
+
+    /** Returns a view of the newest change of {@code key} after {@code afterTimestamp} that the tail holds, if any. */
+    @Nullable
+    EncodedChange findNewestChange(int tableId, Bytes key, long afterTimestamp) {
+        long sequence = ring.findNewest(tableId, key, ring.findFirstSequenceAfter(afterTimestamp));
+        return sequence == ChangeRing.NONE ? null : ring.getChange(sequence);
+    }
+
+    /**
+     * Returns at least the primary keys of the rows that satisfy {@code condition} at {@code afterTimestamp} or now, and that
+     * have a change in between that the tail holds.
+     *
+     * @param maxDecodedCount bounds the changes that it examines, and so the time for which it delays other commits
+     */
+    Set<Bytes> findCandidateKeys(
+            KeyCondition condition, TableDefinition definition, long afterTimestamp, int maxDecodedCount) {
+        long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
+        Set<Bytes> keys = findKeysByEquality(condition, definition, minSequence, maxDecodedCount);
+        if (keys != null) {
+            return keys;
+        }
+        Set<Bytes> matchingKeys = new LinkedHashSet<>();
+        List<Update> matches = new ArrayList<>();
+        ring.listTableChanges(minSequence, getTable(definition.id()).newestSequence, maxDecodedCount)
+                .forEach((long sequence) -> {
+                    RowChange change = ring.getChange(sequence).decode();
+                    Updates.addMatches(change, condition::matches, matches);
+                    if (!matches.isEmpty()) {
+                        matchingKeys.add(change.key());
+                        matches.clear();
+                    }
+                });
+        return matchingKeys;
     }
 
     /** Returns whether {@code spec} may select changes after {@code afterTimestamp} that were staged or have been evicted. */
@@ -101,20 +171,15 @@ final class Tail {
             return List.of();
         }
         long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
-        Set<Bytes> keys = Updates.findPrimaryKeys(spec, definition);
+        Set<Bytes> keys = findKeysByEquality(spec.condition(), definition, minSequence, maxDecodedCount);
         if (keys != null) {
-            return lookUp(spec, keys, minSequence, true);
-        }
-        if (spec.condition() instanceof KeyCondition.Equal equal
-                && table.newestSequence - minSequence >= MIN_INDEXED_CHANGE_COUNT) {
-            ColumnIndex index = getIndex(new IndexKey(spec.tableId(), equal.columns()));
-            index.extend(minSequence, table.newestSequence, maxDecodedCount);
-            return lookUp(spec, findChangedKeys(index, equal, minSequence, maxDecodedCount), minSequence, false);
+            return lookUp(spec, keys, minSequence, Updates.findPrimaryKeys(spec, definition) != null);
         }
         List<Update> updates = new ArrayList<>(0);
         Predicate<Row> selector = RowSelector.compile(spec)::matches;
         ring.listTableChanges(minSequence, table.newestSequence, maxDecodedCount)
-                .forEach((long sequence) -> Updates.addMatches(ring.readChange(sequence), selector, updates));
+                .forEach((long sequence) ->
+                        Updates.addMatches(ring.getChange(sequence).decode(), selector, updates));
         return updates;
     }
 
@@ -132,21 +197,45 @@ final class Tail {
         return updates;
     }
 
-    /** Returns at least the primary keys whose rows satisfy {@code condition} before {@code minSequence} or now, and changed. */
-    private Set<Bytes> findChangedKeys(
-            ColumnIndex index, KeyCondition.Equal condition, long minSequence, int maxCount) {
+    /**
+     * Returns at least the primary keys whose rows satisfy {@code condition} before {@code minSequence} or now, and changed,
+     * or null if finding them takes a scan.
+     */
+    private @Nullable Set<Bytes> findKeysByEquality(
+            KeyCondition condition, TableDefinition definition, long minSequence, int maxCount) {
+        if (!(condition instanceof KeyCondition.Equal equal)) {
+            return null;
+        }
+        if (equal.columns().equals(definition.primaryKey())) {
+            return equal.keys();
+        }
+        ColumnIndex index = findIndex(definition.id(), equal.columns(), minSequence, maxCount);
+        if (index == null) {
+            return null;
+        }
         Set<Bytes> primaryKeys = new LinkedHashSet<>();
-        for (Bytes key : condition.keys()) {
-            index.findChanges(key, minSequence, sequence -> {
+        for (Bytes key : equal.keys()) {
+            if (index.findChange(key.hashCode(), minSequence, sequence -> {
                 if (!ring.isIntermediate(sequence, minSequence)) {
-                    primaryKeys.add(ring.readKey(sequence));
+                    primaryKeys.add(ring.getChange(sequence).readKey());
                 }
-            });
-            if (primaryKeys.size() > maxCount) {
+                return primaryKeys.size() > maxCount;
+            })) {
                 throw new TooLargeException();
             }
         }
         return primaryKeys;
+    }
+
+    /** Returns an index that holds the table's changes from {@code minSequence} on, or null if they are too few for one. */
+    private @Nullable ColumnIndex findIndex(int tableId, List<Integer> columns, long minSequence, int maxDecodedCount) {
+        long newestSequence = getTable(tableId).newestSequence;
+        if (newestSequence - minSequence < MIN_INDEXED_CHANGE_COUNT) {
+            return null;
+        }
+        ColumnIndex index = getIndex(new IndexKey(tableId, columns));
+        index.extend(minSequence, newestSequence, maxDecodedCount);
+        return index;
     }
 
     /** Past the limit, it reuses the memory of the least recently used index. */
@@ -183,6 +272,10 @@ final class Tail {
 
         TableTail(long horizon) {
             this.horizon = horizon;
+        }
+
+        boolean lacksAnyChange(long afterTimestamp) {
+            return lacksChanges(afterTimestamp, _ -> true);
         }
 
         /** Returns whether a read, whose keys {@code overlapsRead} tests, may select a change that the tail does not hold. */

@@ -10,7 +10,9 @@ import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -181,11 +183,14 @@ final class SequencerFixture implements SequencerClock {
                     readTimestamp,
                     catalogVersion,
                     readTimestamp,
-                    new CommitRequest.Reads(CommitRequest.Folding.NONE, List.of(), reads, List.of()),
+                    new CommitRequest.Reads(CommitRequest.Folding.NONE, CarriedReads.EMPTY, reads, List.of()),
                     List.of(new CommitRequest.StatementRequest(
-                            null, new Effect(changes, new StatementOutput(1, List.of(), false, 0)))),
+                            null,
+                            EncodedEffect.encode(new Effect(changes, new StatementOutput(1, List.of(), false, 0))),
+                            null)),
+                    Map.of(),
                     null,
-                    List.of(new CommitRequest.Boundary(1, id, true)),
+                    CommitRequest.TransactionEnd.encode(List.of(new CommitRequest.Boundary(1, id, true))),
                     stage,
                     null,
                     reservation));

@@ -8,6 +8,7 @@ import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -62,6 +63,12 @@ class TailTest {
                 .isEmpty();
     }
 
+    private static void appendChange(Tail tail, long timestamp, RowChange change) {
+        tail.append(
+                timestamp,
+                new ChangeCursor(ChangeCursor.encode(List.of(new TableChanges(TABLE.id(), false, List.of(change))))));
+    }
+
     private static ReadSpec createKeyRead(int column, long key) {
         return ReadSpec.of(TABLE.id(), new KeyCondition.Equal(List.of(column), Set.of(KeyCodec.encode(key))));
     }
@@ -88,8 +95,7 @@ class TailTest {
         Tail tail = new Tail(0, 1 << 20);
         for (long id = 1; id <= 500; id++) {
             Row row = Row.of(id, id, "");
-            tail.append(
-                    id, new TableChanges(TABLE.id(), false, List.of(new RowChange(KeyCodec.encode(id), null, row))));
+            appendChange(tail, id, new RowChange(KeyCodec.encode(id), null, row));
             assertThat(tail.select(createKeyRead(1, id), TABLE, 0, 10)).containsExactly(new Update(row, 1));
         }
         assertThatThrownBy(() -> tail.select(createRangeRead(0, 1), TABLE, 0, 10))
@@ -103,7 +109,7 @@ class TailTest {
         LongFunction<Row> rowAt = timestamp -> Row.of(1L, 7L, Long.toString(timestamp));
         for (long timestamp = 1; timestamp <= 1100; timestamp++) {
             RowChange change = new RowChange(KeyCodec.encode(1L), rowAt.apply(timestamp - 1), rowAt.apply(timestamp));
-            tail.append(timestamp, new TableChanges(TABLE.id(), false, List.of(change)));
+            appendChange(tail, timestamp, change);
             for (long afterTimestamp = Math.max(0, timestamp - 250); afterTimestamp < timestamp; afterTimestamp += 7) {
                 assertThat(tail.select(createKeyRead(0, 1), TABLE, afterTimestamp, MAX_DECODED_COUNT))
                         .containsExactly(
@@ -123,10 +129,7 @@ class TailTest {
             long id = random.nextInt(random.nextBoolean() ? 2 : 40);
             Row row = Row.of(
                     id, (long) random.nextInt(4), "x".repeat(random.nextInt(random.nextInt(10) == 0 ? 4000 : 50)));
-            tail.append(
-                    timestamp,
-                    new TableChanges(
-                            TABLE.id(), false, List.of(new RowChange(KeyCodec.encode(id), state.put(id, row), row))));
+            appendChange(tail, timestamp, new RowChange(KeyCodec.encode(id), state.put(id, row), row));
             states.add(state);
 
             int afterTimestamp = Math.max(0, timestamp - random.nextInt(20));
@@ -155,13 +158,10 @@ class TailTest {
         Tail tail = new Tail(0, 1 << 20);
         int count = 100;
         for (long timestamp = 1; timestamp <= count; timestamp++) {
-            tail.append(
+            appendChange(
+                    tail,
                     timestamp,
-                    new TableChanges(
-                            TABLE.id(),
-                            false,
-                            List.of(new RowChange(
-                                    KeyCodec.encode(1L), Row.of(1L, timestamp - 1), Row.of(1L, timestamp)))));
+                    new RowChange(KeyCodec.encode(1L), Row.of(1L, timestamp - 1), Row.of(1L, timestamp)));
         }
         for (long afterTimestamp = 0; afterTimestamp < count; afterTimestamp++) {
             assertThat(tail.select(SequencerFixture.selectKey(1), TABLE, afterTimestamp, MAX_DECODED_COUNT))

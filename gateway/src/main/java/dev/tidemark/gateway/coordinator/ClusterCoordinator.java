@@ -14,13 +14,11 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -124,8 +122,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         RetryPolicy retries = new RetryPolicy(services.platform(), cancellation);
         while (true) {
             long timestamp = readLatestTimestamp(cancellation);
-            Outcome outcome = OutcomeReader.collect(
-                            OutcomeReader.open(openSource(cancellation), List.of(id), timestamp))
+            Outcome outcome = OutcomeReader.open(openSource(cancellation), List.of(id), timestamp)
+                    .await()
                     .get(id);
             if (outcome != null) {
                 return outcome;
@@ -144,12 +142,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
             services.sequencer()
                     .send(new SequencerRequest.Propose(new ControlRecord.SessionFenced(sessionId)), cancellation);
         }
-        UpdateCursor rows =
-                OutcomeReader.openSession(openSource(cancellation), sessionId, readLatestTimestamp(cancellation));
-        return OutcomeReader.collect(rows).values().stream()
-                .sorted(Comparator.comparingLong(
-                        outcome -> outcome.id().getKeyColumns().getLong(1)))
-                .toList();
+        return OutcomeReader.readSession(openSource(cancellation), sessionId, readLatestTimestamp(cancellation));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
@@ -9,10 +10,10 @@ import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,7 @@ final class CommitRound {
         state.setPhase(Progress.Phase.READING);
         live.markComplete();
         while (true) {
-            UpdateCursor recordedOutcomes = openRequestOutcomes();
+            OutcomeReader recordedOutcomes = openRequestOutcomes();
             live.prefetch();
             // The outcomes are read while the statements are evaluated, which saves nearly every write a round trip.
             live.evaluate();
@@ -120,7 +121,7 @@ final class CommitRound {
     /** Returns the result, or null after catching up for another attempt. */
     private @Nullable RoundResult attemptCommit() {
         CommitRequest request = RequestBuilder.build(
-                workspace, state.getArrivalTimestamp(), boundaries, newCatalog, chooseReservation());
+                workspace, state.getArrivalTimestamp(), boundaries, newCatalog, chooseReservation(), this::needsUpload);
         state.setPhase(Progress.Phase.COMMITTING);
         state.countAttempt();
         switch (services.sequencer().sendOnce(request, state.getCancellation())) {
@@ -136,6 +137,11 @@ final class CommitRound {
             case SequencerResponse.Done done -> throw new IllegalStateException("unexpected response " + done);
         }
         return null;
+    }
+
+    /** A mismatch may mean that the sequencer lacks the plan, and a large transaction should not risk one. */
+    private boolean needsUpload(PlanDigest digest) {
+        return services.sentPlans().add(digest) || mismatchCount > 0 || !live.isSmall();
     }
 
     /** A small transaction is normally folded, so it reserves only after a second mismatch. */
@@ -181,7 +187,7 @@ final class CommitRound {
             long timestamp = services.sequencer()
                     .send(new SequencerRequest.Barrier(ids), state.getCancellation())
                     .timestamp();
-            outcomes = OutcomeReader.collect(OutcomeReader.open(state.getSource(), ids, timestamp));
+            outcomes = OutcomeReader.open(state.getSource(), ids, timestamp).await();
             if (outcomes.isEmpty()
                     && services.views().refresh(state.getCancellation()).outcomesSince() > live.getTimestamp()) {
                 throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "its outcome is no longer retained");
@@ -208,7 +214,8 @@ final class CommitRound {
             results = Results.takeSucceeded(live);
         } else {
             state.countFoldedUpdates(folded.updateCount());
-            for (StatementOutput output : folded.outputs()) {
+            for (Bytes encoded : folded.outputs()) {
+                StatementOutput output = StatementOutput.decode(encoded);
                 LiveStatement statement = live.getStatements().get(results.size());
                 results.add(live.isStaged() ? Results.take(statement, output) : Results.create(statement, output));
             }
@@ -242,7 +249,7 @@ final class CommitRound {
     }
 
     /** Session ids need no read: they are new, and {@link #resolveOutcome} accounts for every unanswered attempt. */
-    private UpdateCursor openRequestOutcomes() {
+    private OutcomeReader openRequestOutcomes() {
         List<TransactionId> ids = new ArrayList<>();
         for (Boundary boundary : boundaries) {
             if (boundary.id() instanceof TransactionId.Request) {
@@ -252,8 +259,8 @@ final class CommitRound {
         return OutcomeReader.open(state.getSource(), ids, live.getTimestamp());
     }
 
-    private @Nullable RoundResult replayIfRecorded(UpdateCursor cursor) {
-        Map<TransactionId, Outcome> outcomes = OutcomeReader.collect(cursor);
+    private @Nullable RoundResult replayIfRecorded(OutcomeReader reader) {
+        Map<TransactionId, Outcome> outcomes = reader.await();
         return outcomes.isEmpty() ? null : RecordedOutcomes.replay(workspace, boundaries, outcomes);
     }
 }

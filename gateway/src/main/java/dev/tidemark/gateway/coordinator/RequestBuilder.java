@@ -5,37 +5,63 @@ import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.ReadSet;
+import dev.tidemark.commit.change.TableChanges;
+import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.change.WorkingSet;
+import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.commit.protocol.CommitRequest.Folding;
+import dev.tidemark.commit.protocol.CommitRequest.Selection;
 import dev.tidemark.commit.protocol.CommitRequest.StatementRequest;
+import dev.tidemark.commit.protocol.EncodedEffect;
+import dev.tidemark.commit.protocol.Program;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the current state of a {@link Workspace} as a commit request. */
 final class RequestBuilder {
     private RequestBuilder() {}
 
+    /** {@code needsUpload} tells whether to send a plan itself, and not only its digest. */
     static CommitRequest build(
             Workspace workspace,
             long arrivalTimestamp,
             List<Boundary> boundaries,
             @Nullable Catalog newCatalog,
-            CommitRequest.@Nullable ReservationRequest reservation) {
+            CommitRequest.@Nullable ReservationRequest reservation,
+            Predicate<PlanDigest> needsUpload) {
         LiveTransaction live = workspace.getLive();
-        Folding folding = chooseFolding(live);
+        List<@Nullable Selection> selections = findSelections(live);
+        Folding folding = selections != null ? Folding.BY_ROW : chooseFolding(live);
         int statementCount = live.getSucceededCount() + (live.getError() == null ? 0 : 1);
         List<StatementRequest> statements = new ArrayList<>(statementCount);
+        Map<PlanDigest, Bytes> plans = new HashMap<>();
         for (LiveStatement statement : live.getStatements().subList(0, statementCount)) {
-            boolean hasSucceeded = statements.size() < live.getSucceededCount();
+            ExecutablePlan plan = folding != Folding.NONE && statement.readsTables() ? statement.getPlan() : null;
+            if (plan != null && needsUpload.test(plan.getDigest())) {
+                plans.put(plan.getDigest(), plan.getEncoded());
+            }
+            Effect effect = findEffect(statement, statements.size() < live.getSucceededCount(), live.isStaged());
             statements.add(new StatementRequest(
-                    folding == Folding.NONE ? null : findProgram(statement),
-                    findEffect(statement, hasSucceeded, live.isStaged())));
+                    plan == null
+                            ? null
+                            : new Program(plan.getDigest(), statement.getContext(), statement.copySequenceValues())
+                                    .encode(),
+                    effect == null ? null : EncodedEffect.encode(effect),
+                    selections == null ? null : selections.get(statements.size())));
         }
         return new CommitRequest(
                 live.getTimestamp(),
@@ -43,8 +69,9 @@ final class RequestBuilder {
                 arrivalTimestamp,
                 describeReads(workspace, folding),
                 statements,
+                plans.isEmpty() ? Map.of() : plans,
                 live.getError(),
-                boundaries,
+                CommitRequest.TransactionEnd.encode(boundaries),
                 live.isStaged() ? workspace.openStage().createCommit() : null,
                 newCatalog,
                 reservation);
@@ -73,8 +100,12 @@ final class RequestBuilder {
 
     private static CommitRequest.Reads describeReads(Workspace workspace, Folding folding) {
         LiveTransaction live = workspace.getLive();
-        if (folding == Folding.REEVALUATE) {
-            return new CommitRequest.Reads(folding, live.getCarriedReads(), List.of(), workspace.getValidatedReads());
+        if (live.isSmall()) {
+            return new CommitRequest.Reads(
+                    folding,
+                    CarriedReads.encode(live.getCarriedReads(), live.getCatalog()),
+                    List.of(),
+                    workspace.getValidatedReads());
         }
         ReadSet reads = new ReadSet();
         reads.addAll(live.getUncarriedReads());
@@ -85,15 +116,44 @@ final class RequestBuilder {
                 .map(CarriedRead::spec)
                 .filter(spec -> !WorkingSet.isHint(spec))
                 .forEach(reads::add);
-        return new CommitRequest.Reads(folding, List.of(), reads.toSpecs(), workspace.getValidatedReads());
+        return new CommitRequest.Reads(folding, CarriedReads.EMPTY, reads.toSpecs(), workspace.getValidatedReads());
     }
 
-    private static CommitRequest.@Nullable Program findProgram(LiveStatement statement) {
-        return statement.readsTables()
-                ? new CommitRequest.Program(
-                        Objects.requireNonNull(statement.getPlan()).getEncoded(),
-                        statement.getContext(),
-                        statement.copySequenceValues())
+    /** Returns the selection of each statement, which is null for a blind one, or null unless all can be folded by row. */
+    private static @Nullable List<@Nullable Selection> findSelections(LiveTransaction live) {
+        if (!live.isSmall() || live.getError() != null) {
+            return null;
+        }
+        List<@Nullable Selection> selections = new ArrayList<>();
+        for (LiveStatement statement : live.getStatements()) {
+            Selection selection = statement.readsTables() ? findSelection(statement) : null;
+            if (selection == null && statement.readsTables()) {
+                return null;
+            }
+            selections.add(selection);
+        }
+        return selections;
+    }
+
+    private static @Nullable Selection findSelection(LiveStatement statement) {
+        ExecutablePlan plan = Objects.requireNonNull(statement.getPlan());
+        if (!plan.isInPlace() || statement.insertsKeys()) {
+            return null;
+        }
+        TableDefinition table = Objects.requireNonNull(plan.getTargetTable());
+        List<TableChanges> changes = statement.getEffect().changes();
+        List<ReadSpec> reads = statement.getInitialReads();
+        // The changes of a second table are those of a unique constraint.
+        if (changes.size() > 1 || reads.size() != 1) {
+            return null;
+        }
+        Set<Bytes> keys = Updates.findPrimaryKeys(reads.getFirst(), table);
+        if (keys != null && keys.size() == 1) {
+            return new Selection.ByKey(table.id(), keys.iterator().next());
+        }
+        int changeCount = changes.isEmpty() ? 0 : changes.getFirst().changes().size();
+        return changeCount == statement.getRowCount()
+                ? new Selection.ByCondition(table.id(), reads.getFirst().condition())
                 : null;
     }
 

@@ -26,6 +26,7 @@ record Services(
         SequencerClient sequencer,
         ReplicaChooser chooser,
         SequenceCache sequences,
+        SentPlans sentPlans,
         Set<HistoryHold> holds,
         Cancellation shutdown) {
     static Services create(
@@ -42,6 +43,7 @@ record Services(
                 sequencer,
                 new ReplicaChooser(nodeId, platform),
                 new SequenceCache(sequencer, platform),
+                new SentPlans(),
                 ConcurrentHashMap.newKeySet(),
                 new Cancellation());
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.settings;
 
 import com.google.common.base.Utf8;
+import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -37,6 +38,6 @@ public final class RequestId {
     /** Returns {@code text}, then {@code text/2}, {@code text/3} and so on. */
     String allocateName(long pipelineNumber) {
         markUsed(pipelineNumber);
-        return ++transactionCount == 1 ? text : text + "/" + transactionCount;
+        return TransactionId.Request.createNumbered(text, ++transactionCount).text();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeRow;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
@@ -133,7 +134,7 @@ class CommitSimulationTest {
             }
         }
         assertThat(store.listRows(SystemTables.OUTCOMES.id(), store.getLastTimestamp()).stream()
-                        .map(Outcome::fromRow)
+                        .flatMap(row -> OutcomeRow.decode(row).stream())
                         .filter(Outcome::committed))
                 .as("committed outcomes")
                 .hasSize(history.getCommitCount());

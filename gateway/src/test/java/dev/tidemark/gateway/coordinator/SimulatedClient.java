@@ -186,6 +186,9 @@ final class SimulatedClient {
                                     : LedgerModel.drawReadDependentWrite(random));
         }
         List<Step> steps = new ArrayList<>();
+        // As in a pipeline with a request id. Some start near the end of a block of ids that can share an outcome row.
+        String pipelineId = platform.drawChance(0.3) ? name + "-" + ++transactionCount : null;
+        int number = platform.drawChance(0.7) ? 1 : random.nextInt(62, 66);
         for (int index = 0; index < count; index++) {
             boolean isCommitPoint =
                     index == count - 1 || (!isAtomic && !operations.get(index).isBlind());
@@ -193,7 +196,11 @@ final class SimulatedClient {
                     isCommitPoint || (!isAtomic && !operations.get(index + 1).isBlind());
             steps.add(new Step(
                     createStatement(operations.get(index)),
-                    endsTransaction ? createId(needsRequestIds && random.nextBoolean()) : null,
+                    !endsTransaction
+                            ? null
+                            : pipelineId != null
+                                    ? TransactionId.Request.createNumbered(pipelineId, number++)
+                                    : createId(needsRequestIds && random.nextBoolean()),
                     isCommitPoint));
         }
         return steps;

@@ -11,7 +11,7 @@ public final class SystemTables {
     /** The column of {@link #OUTCOMES} that holds the timestamp by which a row expires. */
     public static final int OUTCOME_TIMESTAMP_COLUMN = 2;
 
-    /** One row per committed or fenced transaction. */
+    /** One row per fenced transaction, and per sequence of transactions that committed together. */
     public static final TableDefinition OUTCOMES = define(
             1,
             "$outcomes",

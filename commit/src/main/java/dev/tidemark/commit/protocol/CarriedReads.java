@@ -1,0 +1,111 @@
+package dev.tidemark.commit.protocol;
+
+import dev.tidemark.commit.change.CarriedRead;
+import dev.tidemark.commit.change.WorkingSet;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.codec.Codec;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The reads of a small transaction with their rows. Most requests have no conflict, which the summary alone shows.
+ *
+ * @param summary the table of each read and, for an equality read, the hashes of its keys
+ * @param encoded the reads and their rows
+ */
+public record CarriedReads(Bytes summary, Bytes encoded) {
+    public static final CarriedReads EMPTY = new CarriedReads(Bytes.EMPTY, Bytes.EMPTY);
+
+    private static final Codec<CarriedRead> CODEC = Codec.of(CarriedRead.class);
+    private static final int PRIMARY_KEY_READ = 0;
+    private static final int COLUMN_READ = 1;
+    private static final int OTHER_READ = 2;
+
+    /** Tells whether something may have changed. It may answer true for what has not, but never false for what has. */
+    public interface ChangeFilter {
+        boolean mayHaveChangedTable(int tableId);
+
+        /** Returns whether a row whose primary key has the hash {@code keyHash} may have changed. */
+        boolean mayHaveChangedKey(int tableId, int keyHash);
+
+        /** The same for a row whose {@code columns} have a key with the hash {@code keyHash} before or after the change. */
+        boolean mayHaveChangedColumnKey(int tableId, List<Integer> columns, int keyHash);
+    }
+
+    public static CarriedReads encode(List<CarriedRead> reads, Catalog catalog) {
+        ByteWriter summary = new ByteWriter(32);
+        ByteWriter encoded = new ByteWriter(256);
+        for (CarriedRead read : reads) {
+            CODEC.write(encoded, read);
+            if (!WorkingSet.isHint(read.spec())) {
+                writeSummary(summary, read.spec(), catalog.getTable(read.spec().tableId()));
+            }
+        }
+        return new CarriedReads(Bytes.wrap(summary.toByteArray()), Bytes.wrap(encoded.toByteArray()));
+    }
+
+    public List<CarriedRead> decode() {
+        List<CarriedRead> reads = new ArrayList<>(2);
+        ByteReader reader = new ByteReader(encoded.getArray());
+        while (reader.hasRemaining()) {
+            reads.add(CODEC.read(reader));
+        }
+        return reads;
+    }
+
+    /** Returns false only if {@code filter} rules out a change to the result of every read. */
+    public boolean mayHaveChanged(ChangeFilter filter) {
+        ByteReader reader = new ByteReader(summary.getArray());
+        while (reader.hasRemaining()) {
+            int tableId = reader.readFixedInt();
+            int kind = reader.readByte();
+            if (kind == OTHER_READ) {
+                if (filter.mayHaveChangedTable(tableId)) {
+                    return true;
+                }
+                continue;
+            }
+            List<Integer> columns = kind == COLUMN_READ ? readColumns(reader) : null;
+            for (int count = reader.readCount(); count > 0; count--) {
+                int keyHash = reader.readFixedInt();
+                if (columns == null
+                        ? filter.mayHaveChangedKey(tableId, keyHash)
+                        : filter.mayHaveChangedColumnKey(tableId, columns, keyHash)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static void writeSummary(ByteWriter summary, ReadSpec spec, TableDefinition table) {
+        summary.writeFixedInt(spec.tableId());
+        if (!(spec.condition() instanceof KeyCondition.Equal equal)) {
+            summary.writeByte(OTHER_READ);
+            return;
+        }
+        if (equal.columns().equals(table.primaryKey())) {
+            summary.writeByte(PRIMARY_KEY_READ);
+        } else {
+            summary.writeByte(COLUMN_READ);
+            summary.writeUnsigned(equal.columns().size());
+            equal.columns().forEach(summary::writeUnsigned);
+        }
+        summary.writeUnsigned(equal.keys().size());
+        equal.keys().forEach(key -> summary.writeFixedInt(key.hashCode()));
+    }
+
+    private static List<Integer> readColumns(ByteReader reader) {
+        List<Integer> columns = new ArrayList<>(2);
+        for (int count = reader.readCount(); count > 0; count--) {
+            columns.add((int) reader.readUnsigned());
+        }
+        return columns;
+    }
+}

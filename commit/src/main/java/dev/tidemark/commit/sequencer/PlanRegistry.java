@@ -1,0 +1,79 @@
+package dev.tidemark.commit.sequencer;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.InPlacePlan;
+import dev.tidemark.commit.change.PlanDigest;
+import dev.tidemark.commit.change.TooLargeException;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The plans that gateways have sent, by digest. A plan is compiled when a fold first needs it. */
+final class PlanRegistry {
+    private static final int MAX_PLAN_BYTES = 4 << 20;
+
+    private final Cache<PlanDigest, Entry> entries = Caffeine.newBuilder()
+            .maximumWeight(MAX_PLAN_BYTES)
+            .weigher((PlanDigest _, Entry entry) -> entry.encoded.getLength())
+            .executor(Runnable::run)
+            .build();
+
+    void registerAll(Map<PlanDigest, Bytes> plans) {
+        plans.forEach((digest, encoded) -> entries.asMap().putIfAbsent(digest, new Entry(encoded)));
+    }
+
+    /** Returns a plan of {@code request}. Throws {@link TooLargeException} if it is unknown: the next attempt carries it. */
+    ExecutablePlan getPlan(PlanDigest digest, CommitRequest request, Catalog catalog) {
+        return getEntry(digest, request).getPlan(catalog);
+    }
+
+    /** The same for a plan that has {@link ExecutablePlan#isInPlace}. */
+    InPlacePlan getInPlacePlan(PlanDigest digest, CommitRequest request, Catalog catalog) {
+        return getEntry(digest, request).getInPlacePlan(catalog);
+    }
+
+    private Entry getEntry(PlanDigest digest, CommitRequest request) {
+        Entry entry = entries.getIfPresent(digest);
+        if (entry != null) {
+            return entry;
+        }
+        // The cache may have declined a plan that the request carries.
+        Bytes encoded = request.plans().get(digest);
+        if (encoded == null) {
+            throw new TooLargeException();
+        }
+        return new Entry(encoded);
+    }
+
+    private static final class Entry {
+        private final Bytes encoded;
+        private long catalogVersion;
+        private @Nullable ExecutablePlan plan;
+        private @Nullable InPlacePlan inPlacePlan;
+
+        Entry(Bytes encoded) {
+            this.encoded = encoded;
+        }
+
+        ExecutablePlan getPlan(Catalog catalog) {
+            if (plan == null || catalogVersion != catalog.version()) {
+                plan = ExecutablePlan.decode(encoded, catalog);
+                inPlacePlan = null;
+                catalogVersion = catalog.version();
+            }
+            return plan;
+        }
+
+        InPlacePlan getInPlacePlan(Catalog catalog) {
+            ExecutablePlan current = getPlan(catalog);
+            if (inPlacePlan == null) {
+                inPlacePlan = InPlacePlan.compile(current);
+            }
+            return inPlacePlan;
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package dev.tidemark.commit.sequencer;
+
+import dev.tidemark.commit.change.InPlacePlan;
+import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.change.TooLargeException;
+import dev.tidemark.commit.change.WriteExpansion;
+import dev.tidemark.commit.format.EncodedChange;
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.protocol.ChangeCursor;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.CommitRequest.Selection;
+import dev.tidemark.commit.protocol.CommitRequest.StatementRequest;
+import dev.tidemark.commit.protocol.EncodedEffect;
+import dev.tidemark.commit.protocol.Program;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds one request of {@link CommitRequest.Folding#BY_ROW}. A row is <em>stale</em> if the tail holds a change of it after the
+ * read timestamp. Each statement discards what it computed from stale rows and evaluates their current versions instead. The
+ * other changes, and the statements without a stale row, are not decoded.
+ *
+ * <p>A statement changes no row but those that it evaluates, so a row that is not stale looks the same to every statement as it
+ * did on the gateway.
+ */
+final class RowFolder {
+    private static final int MAX_EVALUATED_BYTES = Math.min(2 * RequestLimits.DEFAULT.maxBytes(), Limits.MAX_ROW_BYTES);
+
+    private final Tail tail;
+    private final PlanRegistry plans;
+    private final ContentionTracker contention;
+    private final CommitRequest request;
+    private final Catalog catalog;
+    private final int maxDecodedCount;
+    /** The version that the statements so far have left of each stale row that one of them has examined. */
+    private final Map<TableKey, Optional<Row>> ownVersions = new LinkedHashMap<>();
+
+    private long updateCount;
+    private long examinedCount;
+    private long evaluatedBytes;
+
+    private record TableKey(int tableId, Bytes key) {}
+
+    /** The current version of a stale row, or null if that is absent. */
+    private record StaleRow(Bytes key, @Nullable Row row, boolean satisfiesCondition) {}
+
+    RowFolder(
+            Tail tail,
+            PlanRegistry plans,
+            ContentionTracker contention,
+            CommitRequest request,
+            Catalog catalog,
+            int maxDecodedCount) {
+        this.tail = tail;
+        this.plans = plans;
+        this.contention = contention;
+        this.request = request;
+        this.catalog = catalog;
+        this.maxDecodedCount = maxDecodedCount;
+    }
+
+    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key or may insert a stale one. */
+    Folder.@Nullable Result fold() {
+        List<EncodedEffect> effects = new ArrayList<>(request.statements().size());
+        for (StatementRequest statement : request.statements()) {
+            EncodedEffect effect = foldStatement(
+                    statement, effects.size() + 1 < request.statements().size());
+            if (effect == null) {
+                return null;
+            }
+            effects.add(effect);
+        }
+        return new Folder.Result(effects, null, List.of(), updateCount);
+    }
+
+    private @Nullable EncodedEffect foldStatement(StatementRequest statement, boolean hasSuccessor) {
+        EncodedEffect effect = Objects.requireNonNull(statement.effect());
+        Selection selection = statement.selection();
+        if (selection == null) {
+            return mayInsertStaleKey(effect) ? null : effect;
+        }
+        if (tail.lacksAnyChange(selection.tableId(), request.readTimestamp())) {
+            return null;
+        }
+        List<StaleRow> staleRows = findStaleRows(selection);
+        if (staleRows.isEmpty()) {
+            return effect;
+        }
+        EffectBuilder builder = new EffectBuilder(StatementOutput.decode(effect.output()));
+        if (selection instanceof Selection.ByCondition) {
+            builder.retainCurrentRows(effect);
+        }
+        try {
+            return evaluate(statement, selection.tableId(), staleRows, builder, hasSuccessor);
+        } catch (SqlException e) {
+            return null;
+        }
+    }
+
+    private boolean mayInsertStaleKey(EncodedEffect effect) {
+        for (ChangeCursor changes = new ChangeCursor(effect.changes()); changes.advance(); ) {
+            if (tail.mayHaveChangedKey(changes.getTableId(), changes.getKeyHash(), request.readTimestamp())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns at least the stale rows that the statement selected on the gateway or selects now. */
+    private List<StaleRow> findStaleRows(Selection selection) {
+        int tableId = selection.tableId();
+        return switch (selection) {
+            case Selection.ByKey(int _, Bytes key) -> {
+                StaleRow stale = findStaleRow(tableId, key, KeyCondition.ALL);
+                yield stale == null ? List.of() : List.of(stale);
+            }
+            case Selection.ByCondition(int _, KeyCondition condition) -> findStaleRows(tableId, condition);
+        };
+    }
+
+    private List<StaleRow> findStaleRows(int tableId, KeyCondition condition) {
+        Set<Bytes> keys =
+                tail.findCandidateKeys(condition, catalog.getTable(tableId), request.readTimestamp(), maxDecodedCount);
+        if (!ownVersions.isEmpty()) {
+            // An earlier statement can have moved a stale row into the condition, on the gateway or here.
+            keys = new LinkedHashSet<>(keys);
+            for (TableKey own : ownVersions.keySet()) {
+                if (own.tableId() == tableId) {
+                    keys.add(own.key());
+                }
+            }
+        }
+        examinedCount += keys.size();
+        if (examinedCount > maxDecodedCount) {
+            throw new TooLargeException();
+        }
+        List<StaleRow> staleRows = new ArrayList<>(keys.size());
+        for (Bytes key : keys) {
+            StaleRow stale = findStaleRow(tableId, key, condition);
+            if (stale != null) {
+                staleRows.add(stale);
+            }
+        }
+        return staleRows;
+    }
+
+    private @Nullable StaleRow findStaleRow(int tableId, Bytes key, KeyCondition condition) {
+        EncodedChange change = tail.findNewestChange(tableId, key, request.readTimestamp());
+        if (change == null) {
+            return null;
+        }
+        Optional<Row> ownVersion = ownVersions.isEmpty() ? null : ownVersions.get(new TableKey(tableId, key));
+        Row row = ownVersion == null ? change.readNewRow() : ownVersion.orElse(null);
+        if (updateCount == 0) {
+            contention.recordConflict(
+                    catalog.getTable(tableId), key, Objects.requireNonNullElseGet(row, () -> getAnyRow(change)));
+        }
+        updateCount += row == null ? 1 : 2;
+        return new StaleRow(key, row, row != null && condition.matches(row));
+    }
+
+    private static Row getAnyRow(EncodedChange change) {
+        return Objects.requireNonNullElseGet(change.readOldRow(), () -> Objects.requireNonNull(change.readNewRow()));
+    }
+
+    private @Nullable EncodedEffect evaluate(
+            StatementRequest statement,
+            int tableId,
+            List<StaleRow> staleRows,
+            EffectBuilder builder,
+            boolean hasSuccessor) {
+        Program program = Program.decode(Objects.requireNonNull(statement.program()));
+        InPlacePlan plan = plans.getInPlacePlan(program.plan(), request, catalog);
+        for (StaleRow stale : staleRows) {
+            Row row = stale.row();
+            Row output = row != null && stale.satisfiesCondition() ? plan.evaluate(row, program.context()) : null;
+            if (row != null && output != null) {
+                Row newRow = (Row) output.get(StatementPlan.Write.NEW_ROW);
+                if (!plan.preservesKeys(row, newRow)) {
+                    return null;
+                }
+                builder.addRow(
+                        tableId, new RowChange(stale.key(), row, newRow), WriteExpansion.findReturningRow(output));
+                row = newRow;
+            }
+            if (hasSuccessor) {
+                ownVersions.put(new TableKey(tableId, stale.key()), Optional.ofNullable(row));
+            }
+        }
+        return builder.build();
+    }
+
+    /** Collects the new effect of one statement. */
+    private final class EffectBuilder {
+        private final StatementOutput previousOutput;
+        private final ByteWriter changes = new ByteWriter(256);
+        private final List<Update> resultRows = new ArrayList<>(1);
+        private long rowCount;
+
+        EffectBuilder(StatementOutput previousOutput) {
+            this.previousOutput = previousOutput;
+        }
+
+        /** Copies the changes and the result rows that {@code effect} has for rows that are not stale. */
+        void retainCurrentRows(EncodedEffect effect) {
+            int index = 0;
+            for (ChangeCursor cursor = new ChangeCursor(effect.changes()); cursor.advance(); index++) {
+                if (tail.findNewestChange(
+                                cursor.getTableId(), cursor.getChange().readKey(), request.readTimestamp())
+                        == null) {
+                    cursor.copyWithHeader(changes);
+                    rowCount++;
+                    if (!previousOutput.rows().isEmpty()) {
+                        resultRows.add(previousOutput.rows().get(index));
+                    }
+                }
+            }
+        }
+
+        void addRow(int tableId, RowChange change, @Nullable Row resultRow) {
+            rowCount++;
+            evaluatedBytes -= changes.getLength();
+            if (!Objects.equals(change.oldRow(), change.newRow())) {
+                ChangeCursor.write(changes, tableId, change);
+            }
+            evaluatedBytes += changes.getLength();
+            if (resultRow != null) {
+                resultRows.add(new Update(resultRow, 1));
+                evaluatedBytes += resultRow.getEncoded().length;
+            }
+            if (evaluatedBytes > MAX_EVALUATED_BYTES) {
+                throw new TooLargeException();
+            }
+        }
+
+        EncodedEffect build() {
+            return new EncodedEffect(
+                    Bytes.wrap(changes.toByteArray()),
+                    new StatementOutput(rowCount, resultRows, false, previousOutput.resultTypeHash()).encode());
+        }
+    }
+}
