@@ -98,6 +98,16 @@ public final class KeyCodec {
         }
     }
 
+    /** Writes the key of the next value of {@code reader}, which is in the encoding of {@link ValueCodec}. */
+    public static void writeEncodedValue(ByteWriter writer, ByteReader reader) {
+        int tag = reader.readByte();
+        if (tag == ValueCodec.LONG) {
+            writeInteger(writer, reader.readSigned());
+        } else {
+            writeValue(writer, ValueCodec.readPayload(reader, tag));
+        }
+    }
+
     private static void writeInteger(ByteWriter writer, long value) {
         int byteCount = Long.BYTES - Long.numberOfLeadingZeros(value < 0 ? ~value : value) / Byte.SIZE;
         writer.writeByte(value < 0 ? INTEGER_ORIGIN - 1 - byteCount : INTEGER_ORIGIN + byteCount);

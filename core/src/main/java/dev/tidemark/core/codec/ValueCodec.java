@@ -14,7 +14,7 @@ public final class ValueCodec {
     private static final int NULL = 0;
     private static final int FALSE = 1;
     private static final int TRUE = 2;
-    private static final int LONG = 3;
+    static final int LONG = 3;
     private static final int STRING = 4;
     private static final int DOUBLE = 5;
     private static final int DECIMAL = 6;
@@ -93,7 +93,20 @@ public final class ValueCodec {
     }
 
     public static @Nullable Object readValue(ByteReader reader) {
+        return readPayload(reader, reader.readByte());
+    }
+
+    /** Advances past the next value. It allocates nothing for the common types. */
+    public static void skipValue(ByteReader reader) {
         int tag = reader.readByte();
+        switch (tag) {
+            case LONG -> reader.readUnsigned();
+            case STRING, BYTES, JSONB, ROW -> reader.skip(reader.readCount());
+            default -> readPayload(reader, tag);
+        }
+    }
+
+    static @Nullable Object readPayload(ByteReader reader, int tag) {
         return switch (tag) {
             case NULL -> null;
             case FALSE -> false;

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.partition;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -16,6 +17,9 @@ public final class BackgroundPools implements AutoCloseable {
     private static final long MIN_MEMTABLE_BYTES = 1 << 20;
     private static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
 
+    /** Sorting chunks takes about this many times their size, with the buffers of one keyspace. */
+    private static final int SORT_MEMORY_FACTOR = 3;
+
     final ExecutorService staging;
     final ExecutorService checkpoints;
     private final ExecutorService smallMerges;
@@ -24,6 +28,7 @@ public final class BackgroundPools implements AutoCloseable {
     private final long memoryBytes;
     private final int chunkMemoryBytes;
     private final Semaphore chunkMemory;
+    private final AtomicLong unsortedBytes = new AtomicLong();
     private volatile long memtableLimitBytes = MIN_MEMTABLE_BYTES;
 
     public BackgroundPools(int threadCount, long memoryBytes) {
@@ -57,9 +62,14 @@ public final class BackgroundPools implements AutoCloseable {
         return memtableLimitBytes;
     }
 
+    /** Accounts for chunks that wait for their batch to fill, and returns whether all such chunks are within their share. */
+    boolean addUnsortedBytes(long byteCount) {
+        return unsortedBytes.addAndGet(byteCount) <= chunkMemoryBytes / 2;
+    }
+
     /** Blocks while too many chunks wait to be sorted, and returns the action that releases the reservation. */
     Runnable reserveChunkMemory(long byteCount) {
-        int permits = (int) Math.min(byteCount, chunkMemoryBytes);
+        int permits = (int) Math.min(SORT_MEMORY_FACTOR * byteCount, chunkMemoryBytes);
         chunkMemory.acquireUninterruptibly(permits);
         return () -> chunkMemory.release(permits);
     }

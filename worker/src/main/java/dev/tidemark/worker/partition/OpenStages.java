@@ -51,6 +51,18 @@ final class OpenStages {
         return batches;
     }
 
+    /** Sorts the chunks that a commit of the stage would wait for. Any thread may call it. */
+    CompletableFuture<?> prepareStage(long stageId) {
+        return CompletableFuture.allOf(stages.getOrDefault(stageId, Map.of()).values().stream()
+                .map(StagedTable::prepareBatches)
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Frees the memory of all stages, after the directory is closed. */
+    void discardPendingChunks() {
+        stages.values().forEach(stage -> stage.values().forEach(StagedTable::discardPendingChunks));
+    }
+
     /** Returns the manifest entries of all stages as they are now. They complete when their chunks are sorted. */
     List<CompletableFuture<Manifest.StageEntry>> captureAll() {
         List<CompletableFuture<Manifest.StageEntry>> entries = new ArrayList<>();

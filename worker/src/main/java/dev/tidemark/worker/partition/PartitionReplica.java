@@ -113,6 +113,11 @@ public final class PartitionReplica implements AutoCloseable {
         return stages.captureStage(stageId);
     }
 
+    /** Starts to sort the chunks of the stage so far. The result completes when its commit would not have to wait. */
+    public CompletableFuture<?> prepareStage(long stageId) {
+        return stages.prepareStage(stageId);
+    }
+
     /**
      * Applies this partition's section of {@code entry}, which must be the next one. It starts the work that {@link
      * #finishEntry} would wait for, so that the replicas of a worker do that work in parallel. Apply thread only.
@@ -169,6 +174,7 @@ public final class PartitionReplica implements AutoCloseable {
     @Override
     public void close() {
         getDirectory().close();
+        stages.discardPendingChunks();
     }
 
     private void startCompactions() {

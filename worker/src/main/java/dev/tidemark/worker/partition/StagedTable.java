@@ -1,5 +1,6 @@
 package dev.tidemark.worker.partition;
 
+import java.util.concurrent.ThreadLocalRandom;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.worker.table.DeltaBatch;
@@ -17,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * those runs a timestamp. Any thread may use it.
  */
 final class StagedTable {
-    /** Bounds the work that a commit waits for, while keeping the number of files small. */
-    private static final int BATCH_BYTES = 256 << 10;
+    /** Chunks are sorted in batches of this size, so that a stage of millions of rows needs few files and no merge. */
+    private static final int MAX_BATCH_BYTES = 4 << 20;
+
+    /** The size of a batch while the unsorted chunks of all stages exceed their share of the worker's memory. */
+    private static final int MIN_BATCH_BYTES = 256 << 10;
 
     /** Up to this size, applying the updates to the memtables is quicker than writing, merging and deleting their files. */
     private static final int MAX_UNSORTED_COMMIT_BYTES = 96 << 10;
@@ -28,6 +32,10 @@ final class StagedTable {
     private final List<Bytes> pendingChunks = new ArrayList<>();
     private StoredTable table;
     private long pendingBytes;
+
+    /** The first batch has a random size, so that the partitions of a worker do not all sort at the same moment. */
+    private int nextBatchBytes = ThreadLocalRandom.current().nextInt(MAX_BATCH_BYTES / 4, MAX_BATCH_BYTES);
+
     private boolean merging;
     private boolean closed;
 
@@ -41,9 +49,16 @@ final class StagedTable {
         table = currentTable;
         pendingChunks.add(updates);
         pendingBytes += updates.getLength();
-        if (pendingBytes >= BATCH_BYTES) {
+        boolean hasMemory = tasks.pools().addUnsortedBytes(updates.getLength());
+        if (pendingBytes >= (hasMemory ? nextBatchBytes : MIN_BATCH_BYTES)) {
+            nextBatchBytes = MAX_BATCH_BYTES;
             sortPendingChunks();
         }
+    }
+
+    /** Sorts what the commit would otherwise wait for. The result completes when that is done. */
+    synchronized CompletableFuture<?> prepareBatches() {
+        return isSmall() ? CompletableFuture.completedFuture(List.of()) : captureBatches();
     }
 
     /** Starts to sort the remaining chunks, and returns batches whose sum is all chunks so far. */
@@ -56,13 +71,7 @@ final class StagedTable {
 
     /** Removes and returns all chunks if they are small and none has been sorted, and otherwise returns null. */
     synchronized @Nullable List<Bytes> takeSmallChunks() {
-        if (!batches.isEmpty() || pendingBytes > MAX_UNSORTED_COMMIT_BYTES) {
-            return null;
-        }
-        List<Bytes> chunks = List.copyOf(pendingChunks);
-        pendingChunks.clear();
-        pendingBytes = 0;
-        return chunks;
+        return isSmall() ? takePendingChunks() : null;
     }
 
     /** Stops merging, waits until all chunks are sorted and passes the ownership of the batches to the caller. */
@@ -75,26 +84,37 @@ final class StagedTable {
 
     synchronized void drop() {
         closed = true;
-        pendingChunks.clear();
+        takePendingChunks();
         batches.forEach(batch -> batch.thenAccept(sorted -> sorted.release(tasks.directory())));
+    }
+
+    /** Frees the unsorted chunks of a replica that is closing. Its files remain. */
+    synchronized void discardPendingChunks() {
+        takePendingChunks();
+    }
+
+    private boolean isSmall() {
+        return batches.isEmpty() && pendingBytes <= MAX_UNSORTED_COMMIT_BYTES;
+    }
+
+    private List<Bytes> takePendingChunks() {
+        List<Bytes> chunks = List.copyOf(pendingChunks);
+        tasks.pools().addUnsortedBytes(-pendingBytes);
+        pendingChunks.clear();
+        pendingBytes = 0;
+        return chunks;
     }
 
     private void sortPendingChunks() {
         if (pendingChunks.isEmpty()) {
             return;
         }
-        List<Bytes> chunks = List.copyOf(pendingChunks);
         StoredTable target = table;
         Runnable releaseMemory = tasks.pools().reserveChunkMemory(pendingBytes);
-        pendingChunks.clear();
-        pendingBytes = 0;
-        CompletableFuture<DeltaBatch> batch = tasks.submit(tasks.pools().staging, () -> {
-            List<KeyedUpdate> updates = new ArrayList<>();
-            for (Bytes chunk : chunks) {
-                LogFormat.readUpdates(chunk, (row, diff) -> updates.add(target.createUpdate(row, diff)));
-            }
-            return DeltaBatch.write(tasks.directory(), target.getDeltaTargets(), updates);
-        });
+        List<Bytes> chunks = takePendingChunks();
+        CompletableFuture<DeltaBatch> batch = tasks.submit(
+                tasks.pools().staging,
+                () -> DeltaBatch.write(tasks.directory(), target, target.getDeltaTargets(), chunks));
         batch.whenComplete((_, _) -> releaseMemory.run());
         batches.add(batch);
         startMergeIfDue();

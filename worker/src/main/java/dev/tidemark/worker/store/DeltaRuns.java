@@ -8,7 +8,7 @@ public final class DeltaRuns {
 
     /** Writes the sum, per key, of the deltas in {@code unconsolidated}. The caller owns the result. */
     public static Run writeBuffer(RunDirectory directory, KeyspaceOptions options, DeltaBuffer unconsolidated) {
-        Cursor sums = new DeltaCursor(unconsolidated.sortEntries(), options.kind(), 0, false);
+        Cursor sums = unconsolidated.sortEntries(options.kind());
         return write(directory, sums, options.getBloomKeyCount(unconsolidated.getEntryCount()));
     }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.store;
 
+import java.util.Arrays;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.codec.ByteReader;
@@ -14,8 +15,13 @@ public final class DiffList {
     private DiffList() {}
 
     public static void write(ByteWriter writer, byte[] value, long diff) {
+        write(writer, value, 0, value.length, diff);
+    }
+
+    public static void write(ByteWriter writer, byte[] array, int offset, int length, long diff) {
         writer.writeSigned(diff);
-        writer.writeBytes(value);
+        writer.writeUnsigned(length);
+        writer.writeRaw(array, offset, length);
     }
 
     public static void forEach(ByteReader list, ObjLongConsumer<byte[]> consumer) {
@@ -37,6 +43,15 @@ public final class DiffList {
 
     /** Returns the consolidated sum of two lists, or null if it is empty. */
     static byte @Nullable [] add(byte[] left, byte[] right) {
+        ByteReader leftReader = new ByteReader(left);
+        ByteReader rightReader = new ByteReader(right);
+        long diffSum = leftReader.readSigned() + rightReader.readSigned();
+        byte[] leftValue = leftReader.readBytes();
+        byte[] rightValue = rightReader.readBytes();
+        // An UPDATE stages two values for each key, which cancel in the indexes whose columns it does not change.
+        if (diffSum == 0 && !leftReader.hasRemaining() && !rightReader.hasRemaining()) {
+            return Arrays.equals(leftValue, rightValue) ? null : com.google.common.primitives.Bytes.concat(left, right);
+        }
         Multiset<Bytes> values = new Multiset<>();
         forEach(new ByteReader(left), (value, diff) -> values.add(Bytes.wrap(value), diff));
         forEach(new ByteReader(right), (value, diff) -> values.add(Bytes.wrap(value), diff));

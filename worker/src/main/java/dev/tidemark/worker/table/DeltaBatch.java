@@ -1,5 +1,6 @@
 package dev.tidemark.worker.table;
 
+import dev.tidemark.core.Bytes;
 import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaRuns;
 import dev.tidemark.worker.store.Run;
@@ -20,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 public record DeltaBatch(int level, Map<Integer, Run> runs) {
     private static final int MERGE_WIDTH = 8;
 
-    /** Sorts the deltas of {@code updates} into new runs. */
-    public static DeltaBatch write(RunDirectory directory, List<DeltaTarget> targets, List<KeyedUpdate> updates) {
+    /** Sorts the deltas that the updates in {@code chunks} cause in {@code targets}, which belong to {@code table}, into new runs. */
+    public static DeltaBatch write(
+            RunDirectory directory, StoredTable table, List<DeltaTarget> targets, List<Bytes> chunks) {
         Map<Integer, Run> runs = new HashMap<>();
+        DeltaBuffer deltas = new DeltaBuffer(chunks.stream().mapToInt(Bytes::getLength).sum());
         for (DeltaTarget target : targets) {
-            DeltaBuffer deltas = new DeltaBuffer(updates.size());
-            target.writeDeltas(updates, deltas);
+            deltas.clear();
+            target.writeDeltas(new ChunkCursor(table, chunks), deltas);
             runs.put(
                     target.getId(),
                     DeltaRuns.writeBuffer(directory, target.getKeyspace().getOptions(), deltas));

@@ -12,5 +12,5 @@ public interface DeltaTarget {
     Keyspace getKeyspace();
 
     /** Puts the deltas that {@code updates} cause into {@code deltas}. Any thread may call it. */
-    void writeDeltas(List<KeyedUpdate> updates, DeltaBuffer deltas);
+    void writeDeltas(ChunkCursor updates, DeltaBuffer deltas);
 }

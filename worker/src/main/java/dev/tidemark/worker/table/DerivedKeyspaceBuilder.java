@@ -1,5 +1,9 @@
 package dev.tidemark.worker.table;
 
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
@@ -32,33 +36,30 @@ public final class DerivedKeyspaceBuilder implements Runnable {
     /** Runs the build. The caller must have held a pin since before the next checkpoint. */
     @Override
     public void run() {
-        List<KeyedUpdate> updates = new ArrayList<>();
-        long byteCount = 0;
+        ByteWriter updates = new ByteWriter(0);
         Cursor cursor = rows.openCursor();
         for (boolean found = cursor.seek(new byte[0]);
                 found && !target.getKeyspace().isDropped();
                 found = cursor.next()) {
             byte[] encoded = cursor.copyValue();
             if (encoded != null) {
-                updates.add(new KeyedUpdate(cursor.copyKey(), table.decodeRow(encoded), 1));
-                byteCount += encoded.length;
+                LogFormat.writeUpdate(updates, Row.wrapEncoded(encoded), 1);
             }
-            if (byteCount >= BATCH_BYTES) {
+            if (updates.getLength() >= BATCH_BYTES) {
                 addBatch(updates);
-                byteCount = 0;
             }
         }
-        if (!updates.isEmpty()) {
+        if (updates.getLength() > 0) {
             addBatch(updates);
         }
         List<Run> runs = Objects.requireNonNull(DeltaBatch.collectRuns(batches, target.getId()));
         target.getKeyspace().addBaseLayer(runs, rows.getTimestamp());
     }
 
-    private void addBatch(List<KeyedUpdate> updates) {
+    private void addBatch(ByteWriter updates) {
         directory.checkOpen();
-        batches.add(DeltaBatch.write(directory, List.of(target), updates));
-        updates.clear();
+        batches.add(DeltaBatch.write(directory, table, List.of(target), List.of(Bytes.wrap(updates.toByteArray()))));
+        updates.reset();
         List<DeltaBatch> inputs = DeltaBatch.selectMergeInputs(batches);
         if (!inputs.isEmpty()) {
             batches.removeAll(inputs);

@@ -62,9 +62,11 @@ public final class LocalAggregate implements DerivedKeyspace {
     }
 
     @Override
-    public void writeDeltas(List<KeyedUpdate> updates, DeltaBuffer deltas) {
+    public void writeDeltas(ChunkCursor updates, DeltaBuffer deltas) {
         Accumulator accumulator = new Accumulator(definition.accumulation());
-        updates.forEach(update -> accumulator.add(update.row(), update.diff()));
+        while (updates.next()) {
+            accumulator.add(updates.copyRow(), updates.getDiff());
+        }
         for (Update group : accumulator.drain()) {
             deltas.add(encodeKey(group.row()), group.row().getEncoded());
         }

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.table;
 
+import com.google.common.primitives.Ints;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.ByteReader;
@@ -63,23 +64,25 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
     }
 
     @Override
-    public void writeDeltas(List<KeyedUpdate> updates, DeltaBuffer deltas) {
-        ByteWriter scratch = new ByteWriter(32);
-        for (KeyedUpdate update : updates) {
-            writeKey(deltas.startKey(), update.row(), update.primaryKey());
-            DiffList.write(deltas.startValue(), encodeValue(update.primaryKey(), scratch), update.diff());
+    public void writeDeltas(ChunkCursor updates, DeltaBuffer deltas) {
+        int[] columns = Ints.toArray(definition.columns());
+        ByteWriter value = new ByteWriter(16);
+        while (updates.next()) {
+            ByteWriter key = deltas.startKey();
+            updates.writeKey(key, columns);
+            int primaryKeyOffset = key.getLength();
+            updates.writePrimaryKey(key);
+            value.reset();
+            value.writeUnsigned(key.getLength() - primaryKeyOffset);
+            DiffList.write(deltas.startValue(), value.getArray(), 0, value.getLength(), updates.getDiff());
         }
     }
 
     private byte[] encodeKey(Row row, byte[] primaryKey, ByteWriter scratch) {
         scratch.reset();
-        writeKey(scratch, row, primaryKey);
+        KeyCodec.writeColumns(scratch, row, definition.columns());
+        scratch.writeRaw(primaryKey, 0, primaryKey.length);
         return scratch.toByteArray();
-    }
-
-    private void writeKey(ByteWriter writer, Row row, byte[] primaryKey) {
-        KeyCodec.writeColumns(writer, row, definition.columns());
-        writer.writeRaw(primaryKey, 0, primaryKey.length);
     }
 
     private static byte[] encodeValue(byte[] primaryKey, ByteWriter scratch) {

@@ -104,11 +104,6 @@ public final class StoredTable implements DeltaTarget {
         return Row.of(values);
     }
 
-    public KeyedUpdate createUpdate(Row row, long diff) {
-        Row fullRow = resizeRow(row, definition.columns().size());
-        return new KeyedUpdate(definition.encodePrimaryKey(fullRow).getArray(), fullRow, diff);
-    }
-
     /** Applies the changes of the transaction at {@code timestamp}. Apply thread only. */
     public void applyChanges(List<RowChange> changes, long timestamp) {
         ByteWriter diffList = new ByteWriter(128);
@@ -187,18 +182,15 @@ public final class StoredTable implements DeltaTarget {
     }
 
     @Override
-    public void writeDeltas(List<KeyedUpdate> updates, DeltaBuffer deltas) {
+    public void writeDeltas(ChunkCursor updates, DeltaBuffer deltas) {
         int keyWidth = definition.primaryKey().size();
-        for (KeyedUpdate update : updates) {
-            byte[] key = update.primaryKey();
+        while (updates.next()) {
+            updates.writePrimaryKey(deltas.startKey());
             if (isAdditive()) {
-                deltas.add(
-                        key,
-                        AdditiveRows.multiply(update.row(), update.diff(), keyWidth)
-                                .getEncoded());
+                byte[] addition = AdditiveRows.multiply(updates.copyRow(), updates.getDiff(), keyWidth).getEncoded();
+                deltas.startValue().writeRaw(addition, 0, addition.length);
             } else {
-                deltas.startKey().writeRaw(key, 0, key.length);
-                DiffList.write(deltas.startValue(), update.row().getEncoded(), update.diff());
+                updates.writeDiffList(deltas.startValue());
             }
         }
     }

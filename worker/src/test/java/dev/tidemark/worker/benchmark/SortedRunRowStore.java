@@ -50,7 +50,7 @@ final class SortedRunRowStore implements RowStore {
     public void commitStage(List<byte[]> keys, List<byte[]> rows, boolean isDeletion) {
         List<Run> runs = new ArrayList<>();
         for (int start = 0; start < keys.size(); start += STAGE_BATCH_ROWS) {
-            DeltaBuffer deltas = new DeltaBuffer(STAGE_BATCH_ROWS);
+            DeltaBuffer deltas = new DeltaBuffer(STAGE_BATCH_ROWS * rows.getFirst().length);
             for (int index = start; index < Math.min(keys.size(), start + STAGE_BATCH_ROWS); index++) {
                 deltas.startKey().writeRaw(keys.get(index), 0, keys.get(index).length);
                 DiffList.write(deltas.startValue(), rows.get(index), isDeletion ? -1 : 1);
