@@ -88,6 +88,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         }
         transport.register(WorkerProtocol.READ, worker.reads::read);
         transport.register(WorkerProtocol.VALIDATE_STAGE, worker.reads::validateStage);
+        transport.register(WorkerProtocol.PREPARE_STAGE, worker.reads::prepareStage);
         worker.registerGauges(meters);
         worker.maintenance.scheduleWithFixedDelay(
                 worker::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -12,12 +12,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects staged updates by table and partition. Not thread-safe. */
 public final class ChunkBuffers {
-    private final Map<Integer, ByteWriter[]> writersByTable = new Int2ObjectArrayMap<>();
+    private final Int2ObjectArrayMap<ByteWriter[]> writersByTable = new Int2ObjectArrayMap<>();
     private final Int2ObjectArrayMap<KeyBounds> keyBounds = new Int2ObjectArrayMap<>();
     private final int partitionCount;
     private final int chunkBytes;
@@ -32,18 +33,28 @@ public final class ChunkBuffers {
     /** Buffers {@code update}, and returns its chunk if that is now full. */
     public SequencerRequest.@Nullable ChunkData add(TableUpdate update) {
         int partition = Topology.getPartition(update.key(), partitionCount);
-        ByteWriter writer = writersByTable.computeIfAbsent(update.tableId(), _ -> createWriters())[partition];
-        keyBounds.put(update.tableId(), KeyBounds.extend(keyBounds.get(update.tableId()), update.key()));
+        ByteWriter writer = getWriter(update.tableId(), partition);
+        extendKeyBounds(update.tableId(), update.key());
         bufferedBytes -= writer.getLength();
         LogFormat.writeUpdate(writer, update.row(), update.diff());
-        if (writer.getLength() < chunkBytes) {
-            bufferedBytes += writer.getLength();
-            return null;
+        return takeIfFull(writer, update.tableId(), partition);
+    }
+
+    /** Buffers the updates of {@code changes}, and passes the chunks that are now full to {@code consumer}. */
+    public void addChanges(EncodedChanges changes, Consumer<SequencerRequest.ChunkData> consumer) {
+        changes.keyBounds().forEach((tableId, bounds) -> {
+            extendKeyBounds(tableId, bounds.minKey());
+            extendKeyBounds(tableId, bounds.maxKey());
+        });
+        for (SequencerRequest.ChunkData part : changes.chunks()) {
+            ByteWriter writer = getWriter(part.tableId(), part.partition());
+            bufferedBytes -= writer.getLength();
+            writer.writeRaw(part.updates().getArray(), 0, part.updates().getLength());
+            SequencerRequest.ChunkData chunk = takeIfFull(writer, part.tableId(), part.partition());
+            if (chunk != null) {
+                consumer.accept(chunk);
+            }
         }
-        SequencerRequest.ChunkData chunk =
-                new SequencerRequest.ChunkData(partition, update.tableId(), Bytes.wrap(writer.toByteArray()));
-        writer.reset();
-        return chunk;
     }
 
     /** Returns the buffered updates, which stay buffered. */
@@ -72,6 +83,31 @@ public final class ChunkBuffers {
     /** Returns, by table id, the bounds of the keys of all updates that were ever added. */
     public Map<Integer, KeyBounds> getKeyBounds() {
         return new TreeMap<>(keyBounds);
+    }
+
+    private ByteWriter getWriter(int tableId, int partition) {
+        ByteWriter[] writers = writersByTable.get(tableId);
+        if (writers == null) {
+            writers = createWriters();
+            writersByTable.put(tableId, writers);
+        }
+        return writers[partition];
+    }
+
+    private void extendKeyBounds(int tableId, Bytes key) {
+        keyBounds.put(tableId, KeyBounds.extend(keyBounds.get(tableId), key));
+    }
+
+    /** Counts the contents of {@code writer} as buffered, unless it returns them. */
+    private SequencerRequest.@Nullable ChunkData takeIfFull(ByteWriter writer, int tableId, int partition) {
+        if (writer.getLength() < chunkBytes) {
+            bufferedBytes += writer.getLength();
+            return null;
+        }
+        SequencerRequest.ChunkData chunk =
+                new SequencerRequest.ChunkData(partition, tableId, Bytes.wrap(writer.toByteArray()));
+        writer.reset();
+        return chunk;
     }
 
     private ByteWriter[] createWriters() {

@@ -165,7 +165,8 @@ public final class LiveStatement implements AutoCloseable {
         source = newSource;
     }
 
-    void hydrate(long timestamp, TransactionHost host, ChangeListener listener) {
+    /** Evaluates the statement. {@code onReleased} runs once if that outgrows the memory for updates. */
+    void hydrate(long timestamp, TransactionHost host, ChangeListener listener, Runnable onReleased) {
         DataflowPlan.Mode mode = readsTables() ? DataflowPlan.Mode.LIVE : DataflowPlan.Mode.ONE_SHOT;
         Dataflow started = Objects.requireNonNull(plan).getDataflow().start(new StatementEnvironment(host), mode);
         dataflow = started;
@@ -173,7 +174,11 @@ public final class LiveStatement implements AutoCloseable {
         try (UpdateCursor cursor = started.hydrate(timestamp)) {
             // No later update can retract the error of a blind statement, so the rest of its input is not needed.
             for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
+                boolean hadUpdates = updates != null;
                 batch.forEach(update -> addOutput(update, listener));
+                if (hadUpdates && updates == null) {
+                    onReleased.run();
+                }
                 if (!readsTables() && !started.getErrors().isEmpty()) {
                     break;
                 }
@@ -197,6 +202,13 @@ public final class LiveStatement implements AutoCloseable {
                 addOutput(update, listener);
             });
         }
+    }
+
+    /** Counts {@code staged}, which a worker has computed in place of the dataflow. */
+    void addEncodedChanges(EncodedChanges staged) {
+        rowCount += staged.rowCount();
+        insertsKeys |= !staged.newKeyBounds().isEmpty();
+        staged.returningRows().forEach(row -> rows.add(row, 1));
     }
 
     /** Discards the change set of a statement that reads tables, so that it can be hydrated again. */

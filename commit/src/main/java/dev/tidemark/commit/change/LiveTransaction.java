@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -208,10 +209,25 @@ public final class LiveTransaction implements AutoCloseable {
 
     private void hydrateIfNecessary(LiveStatement statement) {
         if (!statement.isHydrated()) {
-            statement.hydrate(timestamp, host, router);
+            try {
+                statement.hydrate(timestamp, host, router, () -> delegateIfRowLocal(statement));
+            } finally {
+                host.endDelegation();
+            }
         }
         if (mustStaySmall && !isSmall()) {
             throw new TooLargeException();
+        }
+    }
+
+    /** Workers see only committed rows, so they can evaluate only the first statement. */
+    private void delegateIfRowLocal(LiveStatement statement) {
+        RowLocalWrite write = statement == statements.getFirst()
+                ? RowLocalWrite.find(Objects.requireNonNull(statement.getPlan()), statement.getContext())
+                : null;
+        if (write != null) {
+            source.stopCarryingRows();
+            host.startDelegation(write, statement::addEncodedChanges);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -37,8 +38,15 @@ public final class ReadSet {
 
     /** Adds the row of {@code table} with {@code primaryKey}, whether it is present or absent. */
     public void addKey(TableDefinition table, Bytes primaryKey) {
-        ReadSpec shape = ReadSpec.of(table.id(), new KeyCondition.Equal(table.primaryKey(), Set.of()));
-        keySets.computeIfAbsent(shape, _ -> new KeySet(table.primaryKey())).add(primaryKey);
+        getPrimaryKeys(table).add(primaryKey);
+    }
+
+    /** Adds the rows of {@code table} whose primary keys are within {@code bounds}. */
+    public void addKeyRange(TableDefinition table, KeyBounds bounds) {
+        KeySet keySet = getPrimaryKeys(table);
+        keySet.keys = null;
+        keySet.add(bounds.minKey());
+        keySet.add(bounds.maxKey());
     }
 
     /** Adds every read of {@code other}. A set of keys that either side has widened takes constant time. */
@@ -59,6 +67,11 @@ public final class ReadSet {
         List<ReadSpec> specs = new ArrayList<>(otherSpecs);
         keySets.forEach((shape, keySet) -> specs.add(shape.withCondition(keySet.toCondition())));
         return specs;
+    }
+
+    private KeySet getPrimaryKeys(TableDefinition table) {
+        ReadSpec shape = ReadSpec.of(table.id(), new KeyCondition.Equal(table.primaryKey(), Set.of()));
+        return keySets.computeIfAbsent(shape, _ -> new KeySet(table.primaryKey()));
     }
 
     private static final class KeySet {

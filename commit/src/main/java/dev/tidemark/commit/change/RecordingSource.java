@@ -29,6 +29,7 @@ final class RecordingSource implements DataSource {
     private final SizeBudget budget;
     private final ReadSet uncarriedReads = new ReadSet();
     private long currentTimestamp;
+    private boolean carriesRows = true;
 
     RecordingSource(
             TransactionHost host,
@@ -46,6 +47,11 @@ final class RecordingSource implements DataSource {
 
     ReadSet getUncarriedReads() {
         return uncarriedReads;
+    }
+
+    /** Keeps the open and all later reads out of the working set, because some of their rows will not pass through here. */
+    void stopCarryingRows() {
+        carriesRows = false;
     }
 
     /** Moves the working set to {@code timestamp} and returns the number of updates that it took. */
@@ -167,7 +173,7 @@ final class RecordingSource implements DataSource {
                 batch.forEach(update -> fetchedBytes += update.row().getEncoded().length);
             }
             int rowCount = Math.max(rows.size(), WorkingSet.getKeys(spec).size());
-            if (!budget.hasRoomFor(rowCount, fetchedBytes)) {
+            if (!carriesRows || !budget.hasRoomFor(rowCount, fetchedBytes)) {
                 stopCarrying();
                 if (mustStaySmall && isDependency) {
                     throw new TooLargeException();

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.DataSource;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link LiveTransaction} needs from the node that runs it. A host that lacks something throws {@link TooLargeException}. */
@@ -22,6 +23,14 @@ public interface TransactionHost {
 
     /** Appends {@code update} to the transaction's stage. */
     void stage(TableUpdate update);
+
+    /**
+     * Lets workers evaluate {@code write} on further pages of its scan, until {@link #endDelegation}. The host stages their
+     * changes and passes them to {@code listener}. A host that does nothing keeps delivering all rows.
+     */
+    default void startDelegation(RowLocalWrite write, Consumer<EncodedChanges> listener) {}
+
+    default void endDelegation() {}
 
     /** Returns the 23505 error that the staged updates would cause right after {@code timestamp}, if any. */
     @Nullable

@@ -1,5 +1,7 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.commit.change.EncodedChanges;
+import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -17,6 +19,10 @@ public final class WorkerProtocol {
     public static final Endpoint<ValidateStage, ReadResponse> VALIDATE_STAGE =
             Endpoint.of("worker.validate-stage", Lane.BULK, ValidateStage.class, ReadResponse.class);
 
+    /** Answers with empty {@link Rows} once the commit of a stage would not stall this worker. No result depends on it. */
+    public static final Endpoint<PrepareStage, ReadResponse> PREPARE_STAGE =
+            Endpoint.of("worker.prepare-stage", Lane.BULK, PrepareStage.class, ReadResponse.class);
+
     private WorkerProtocol() {}
 
     /**
@@ -26,6 +32,7 @@ public final class WorkerProtocol {
      * @param afterTimestamp null to read the rows at {@code timestamp}; otherwise the changes since this timestamp
      * @param withTimestamps whether changes are returned per transaction, with their timestamps
      * @param columnCount the width to which rows are padded or cut, that of the reader's catalog; 0 for any
+     * @param write what to evaluate on the rows at {@code timestamp}, for {@link Rows#changes}. Not for a first page.
      */
     public record ReadRequest(
             ReadSpec spec,
@@ -33,7 +40,18 @@ public final class WorkerProtocol {
             @Nullable Long afterTimestamp,
             long timestamp,
             boolean withTimestamps,
-            int columnCount) {}
+            int columnCount,
+            @Nullable RowLocalWrite write) {
+        public ReadRequest(
+                ReadSpec spec,
+                List<PartitionCursor> partitions,
+                @Nullable Long afterTimestamp,
+                long timestamp,
+                boolean withTimestamps,
+                int columnCount) {
+            this(spec, partitions, afterTimestamp, timestamp, withTimestamps, columnCount, null);
+        }
+    }
 
     /** A position in the result of one partition. {@code token} is empty at the start, and valid on every replica. */
     public record PartitionCursor(int partition, Bytes token) {}
@@ -55,6 +73,9 @@ public final class WorkerProtocol {
             int tableId,
             List<Bytes> stagedKeys) {}
 
+    /** Asks a worker to sort, in all of its replicas, the chunks that were appended up to {@code chunkTimestamp}. */
+    public record PrepareStage(long stageId, long chunkTimestamp) {}
+
     /** The answer of a worker. */
     public sealed interface ReadResponse {}
 
@@ -63,10 +84,20 @@ public final class WorkerProtocol {
      *
      * @param timestamps the timestamp of each update if requested, else empty
      * @param unfinished the partitions that have further pages
+     * @param changes the result of {@link ReadRequest#write} for the rows of the page that are not in {@code updates}
      */
     public record Rows(
-            List<Update> updates, List<Long> timestamps, List<PartitionCursor> unfinished, long scannedRowCount)
-            implements ReadResponse {}
+            List<Update> updates,
+            List<Long> timestamps,
+            List<PartitionCursor> unfinished,
+            long scannedRowCount,
+            @Nullable EncodedChanges changes)
+            implements ReadResponse {
+        public Rows(
+                List<Update> updates, List<Long> timestamps, List<PartitionCursor> unfinished, long scannedRowCount) {
+            this(updates, timestamps, unfinished, scannedRowCount, null);
+        }
+    }
 
     /** This worker cannot answer now, but another replica may. */
     public record Unavailable(String reason) implements ReadResponse {}

@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.EncodedChanges;
+import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
@@ -21,8 +23,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -44,6 +48,10 @@ public final class ClusterSource implements DataSource {
     private final Supplier<Catalog> catalog;
     private final AtomicLong scannedRowCount = new AtomicLong();
     private final AtomicLong changeCount = new AtomicLong();
+    private @Nullable Delegation delegation;
+
+    /** Makes workers evaluate {@code write} on the pages of its scan. {@code listener} runs on the thread that reads them. */
+    record Delegation(RowLocalWrite write, Consumer<EncodedChanges> listener) {}
 
     ClusterSource(Transport transport, WorkerCall.Context context, Supplier<Catalog> catalog) {
         this.transport = transport;
@@ -94,6 +102,11 @@ public final class ClusterSource implements DataSource {
         return changeCount.get();
     }
 
+    /** Applies to the pages that are requested from now on. It may be cleared only after the scan's cursor is closed. */
+    void setDelegation(@Nullable Delegation newDelegation) {
+        delegation = newDelegation;
+    }
+
     /** Returns a staged row whose key would not be unique, or null. {@code requests} creates the request of a partition. */
     @Nullable
     Update validateStage(Set<Integer> partitions, IntFunction<WorkerProtocol.ValidateStage> requests) {
@@ -136,11 +149,22 @@ public final class ClusterSource implements DataSource {
                             afterTimestamp,
                             timestamp,
                             withTimestamps,
-                            table.columns().size());
+                            table.columns().size(),
+                            afterTimestamp == null ? findDelegatedWrite(spec, cursors) : null);
                     return transport.call(
                             worker, isBulk ? BULK_READ : WorkerProtocol.READ, request, READ_TIMEOUT_MILLIS);
                 });
         return new Cursor(call, afterTimestamp != null);
+    }
+
+    /** A worker may serve a first page on a network thread, so that page is never evaluated there. */
+    private @Nullable RowLocalWrite findDelegatedWrite(ReadSpec spec, List<PartitionCursor> cursors) {
+        return delegation != null
+                        && delegation.write().scannedTableId() == spec.tableId()
+                        && spec.reduction() == null
+                        && cursors.getFirst().token().getLength() > 0
+                ? delegation.write()
+                : null;
     }
 
     /** Returns whether the read is known to be large. Any other becomes a bulk read when its first page is not its last. */
@@ -188,6 +212,9 @@ public final class ClusterSource implements DataSource {
                 changeCount.addAndGet(rows.updates().size());
             } else {
                 scannedRowCount.addAndGet(rows.scannedRowCount());
+            }
+            if (rows.changes() != null) {
+                Objects.requireNonNull(delegation).listener().accept(rows.changes());
             }
             timestamps = rows.timestamps();
             return rows.updates();

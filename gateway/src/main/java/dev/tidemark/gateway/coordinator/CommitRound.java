@@ -91,13 +91,14 @@ final class CommitRound {
             live.startStaging();
         }
         long checkedTimestamp = live.getTimestamp();
-        if (hasCaughtUp) {
+        if (hasCaughtUp && live.isStaged()) {
+            workspace.openStage().prepareCommit();
             live.checkStagedKeys();
         }
         long previousDurationNanos = Long.MAX_VALUE;
         for (int count = 1; !hasCaughtUp; count++) {
             if (live.isStaged()) {
-                workspace.openStage().flush();
+                workspace.openStage().prepareCommit();
             }
             state.setPhase(Progress.Phase.CATCHING_UP);
             catchUpStartNanos = services.platform().getNanos();

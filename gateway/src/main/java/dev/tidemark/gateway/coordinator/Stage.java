@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import dev.tidemark.commit.change.ChunkBuffers;
+import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.WriteExpansion;
@@ -37,6 +38,13 @@ final class Stage {
     /** With more keys staged since a validation, the next one checks the whole stage. */
     private static final int MAX_UNVALIDATED_KEY_COUNT = 1 << 18;
 
+    /** Workers sort this much within a few milliseconds of the commit. */
+    private static final int MAX_UNPREPARED_CHUNK_COUNT = 4;
+
+    /** A slower worker stalls at the commit instead, and reads go to the other replicas. */
+    private static final long PREPARE_TIMEOUT_MILLIS = 1_000;
+
+    private final Services services;
     private final SequencerClient sequencer;
     private final Supplier<Cancellation> cancellation;
     private final long id;
@@ -53,12 +61,14 @@ final class Stage {
     private volatile int chunkCount;
     private long chunkTimestamp;
     private long validatedTimestamp;
+    private long unpreparedBytes;
 
     private record TablePartition(int tableId, int partition) {}
 
     private record PendingChunk(SequencerRequest.AppendChunk request, CompletableFuture<SequencerResponse> call) {}
 
     Stage(Services services, Supplier<Cancellation> cancellation) {
+        this.services = services;
         sequencer = services.sequencer();
         this.cancellation = cancellation;
         partitionCount = services.views().getView().topology().getPartitionCount();
@@ -90,6 +100,19 @@ final class Stage {
         if (chunk != null) {
             send(List.of(chunk));
         }
+    }
+
+    /** Adds the result of a worker. The next validation checks the whole stage, because its keys are not known. */
+    void addChanges(EncodedChanges changes, Catalog catalog) {
+        changes.newKeyBounds()
+                .forEach((tableId, bounds) ->
+                        newKeys.addKeyRange(newKeyTables.computeIfAbsent(tableId, catalog::getTable), bounds));
+        changes.chunks().stream()
+                .filter(chunk -> changes.newKeyBounds().containsKey(chunk.tableId()))
+                .forEach(chunk -> newKeyPartitions.add(chunk.partition()));
+        unvalidatedKeys.clear();
+        validatedTimestamp = 0;
+        buffers.addChanges(changes, chunk -> send(List.of(chunk)));
     }
 
     /** Returns reads that cover every key that the stage inserts. */
@@ -124,9 +147,19 @@ final class Stage {
         return null;
     }
 
-    /** Waits until all but the last few updates are in the log. Those travel in the commit request, which saves a round. */
-    void flush() {
-        flush(chunkBytes / 2);
+    /** Flushes, and waits until the workers have sorted the chunks, so that the commit does not stall their frontiers. */
+    void prepareCommit() {
+        flush();
+        if (unpreparedBytes <= (long) MAX_UNPREPARED_CHUNK_COUNT * chunkBytes) {
+            return;
+        }
+        unpreparedBytes = 0;
+        WorkerProtocol.PrepareStage request = new WorkerProtocol.PrepareStage(id, chunkTimestamp);
+        CompletableFuture<?>[] calls = services.views().getView().topology().listNodes(Topology.Role.WORKER).stream()
+                .map(worker -> services.transport()
+                        .call(worker.address(), WorkerProtocol.PREPARE_STAGE, request, PREPARE_TIMEOUT_MILLIS))
+                .toArray(CompletableFuture<?>[]::new);
+        cancellation.get().await(CompletableFuture.allOf(calls).handle((_, _) -> true));
     }
 
     CommitRequest.StageCommit createCommit() {
@@ -144,6 +177,11 @@ final class Stage {
         }
     }
 
+    /** Waits until all but the last few updates are in the log. Those travel in the commit request, which saves a round. */
+    private void flush() {
+        flush(chunkBytes / 2);
+    }
+
     private void flush(int maxBufferedBytes) {
         if (buffers.getBufferedBytes() > maxBufferedBytes) {
             List<SequencerRequest.ChunkData> chunks = buffers.copyChunks();
@@ -157,6 +195,7 @@ final class Stage {
     private void send(List<SequencerRequest.ChunkData> chunks) {
         SequencerRequest.AppendChunk request = new SequencerRequest.AppendChunk(id, chunkCount, chunks);
         chunkCount = request.sequence() + 1;
+        chunks.forEach(chunk -> unpreparedBytes += chunk.updates().getLength());
         pendingChunks.add(new PendingChunk(request, sequencer.startCall(request)));
         awaitChunks(MAX_CHUNKS_IN_FLIGHT);
     }

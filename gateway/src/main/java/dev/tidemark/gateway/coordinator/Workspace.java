@@ -1,9 +1,11 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TransactionHost;
 import dev.tidemark.commit.change.WorkingSet;
@@ -21,6 +23,7 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,6 +146,19 @@ final class Workspace implements TransactionHost, AutoCloseable {
     @Override
     public void stage(TableUpdate update) {
         openStage().add(update, live.getCatalog());
+    }
+
+    @Override
+    public void startDelegation(RowLocalWrite write, Consumer<EncodedChanges> listener) {
+        state.getSource().setDelegation(new ClusterSource.Delegation(write, changes -> {
+            openStage().addChanges(changes, live.getCatalog());
+            listener.accept(changes);
+        }));
+    }
+
+    @Override
+    public void endDelegation() {
+        state.getSource().setDelegation(null);
     }
 
     @Override

@@ -60,6 +60,17 @@ class CommitSimulationTest {
         }
     }
 
+    /** Workers evaluate only pages after the first, which the small tables here have only if most pages are short. */
+    @Test
+    void writesThatWorkersEvaluateAreSerializable() {
+        int encodedPageCount = LongStream.range(0, 400)
+                .parallel()
+                .mapToInt(seed -> runSimulation(seed, 0.9).getEncodedPageCount())
+                .sum();
+
+        assertThat(encodedPageCount).isGreaterThan(100);
+    }
+
     @Test
     void seedDeterminesTheLog() {
         for (long seed = 0; seed < 10; seed++) {
@@ -70,16 +81,21 @@ class CommitSimulationTest {
     }
 
     private static SimulatedCluster runSimulation(long seed) {
+        return runSimulation(seed, 0.1);
+    }
+
+    private static SimulatedCluster runSimulation(long seed, double shortPageProbability) {
         try {
-            return simulate(new SimulatedPlatform(seed));
+            return simulate(new SimulatedPlatform(seed), shortPageProbability);
         } catch (RuntimeException | AssertionError e) {
             throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
         }
     }
 
-    private static SimulatedCluster simulate(SimulatedPlatform platform) {
+    private static SimulatedCluster simulate(SimulatedPlatform platform, double shortPageProbability) {
         SplittableRandom random = platform.getRandom();
         SimulatedCluster cluster = new SimulatedCluster(platform, random.nextBoolean() ? 1 << 20 : 8_000);
+        cluster.setShortPageProbability(shortPageProbability);
         RequestLimits limits = platform.drawChance(0.3)
                 ? RequestLimits.DEFAULT
                 : new RequestLimits(random.nextInt(2, 24), 1 << 20, random.nextInt(16, 256));

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
@@ -53,6 +54,8 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private long wallOffsetMicros = 1_000_000_000;
     private boolean wallClockFrozen;
     private long logDigest;
+    private double shortPageProbability = 0.1;
+    private int encodedPageCount;
 
     SimulatedCluster(SimulatedPlatform platform, long maxTailBytes) {
         this.platform = platform;
@@ -74,6 +77,15 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     /** Makes every later call to a worker take {@code delayNanos} longer. */
     void setWorkerDelayNanos(long delayNanos) {
         workerDelayNanos = delayNanos;
+    }
+
+    void setShortPageProbability(double probability) {
+        shortPageProbability = probability;
+    }
+
+    /** Returns the number of pages on which workers have evaluated a write. */
+    int getEncodedPageCount() {
+        return encodedPageCount;
     }
 
     SimulatedStore getStore() {
@@ -140,7 +152,15 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private WorkerProtocol.Rows serveWorkerRequest(Object message) {
         if (message instanceof WorkerProtocol.ReadRequest read) {
             assertThat(read.timestamp()).as("read timestamp").isLessThanOrEqualTo(store.getLastTimestamp());
-            return store.read(read, platform.drawChance(0.1) ? 2 : 100);
+            WorkerProtocol.Rows page = store.read(read, platform.drawChance(shortPageProbability) ? 2 : 100);
+            if (read.write() == null) {
+                return page;
+            }
+            encodedPageCount++;
+            return ChunkEncoder.encodePage(page, read.write(), PARTITION_COUNT, () -> false);
+        }
+        if (message instanceof WorkerProtocol.PrepareStage) {
+            return new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0);
         }
         return store.validate((WorkerProtocol.ValidateStage) message);
     }

@@ -32,7 +32,7 @@ public final class Sleep {
         return "";
     }
 
-    static boolean isCall(Expression node) {
+    public static boolean isCall(Expression node) {
         return node instanceof Expression.Call call && call.function().startsWith(FUNCTION_NAME + "(");
     }
 }

@@ -1,11 +1,11 @@
 package dev.tidemark.worker.partition;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The threads and the memory limits that the replicas of one worker share. Each kind of task has its own pool, so that a

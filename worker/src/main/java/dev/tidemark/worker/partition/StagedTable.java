@@ -1,16 +1,14 @@
 package dev.tidemark.worker.partition;
 
-import java.util.concurrent.ThreadLocalRandom;
-import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.DeltaTarget;
-import dev.tidemark.worker.table.KeyedUpdate;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.SqlException;
@@ -10,10 +11,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Fills the page of one request from its partitions in turn, in one or more time slices. One thread at a time. */
 final class ReadExecution {
+    /** Bounds the time that a write with expensive expressions adds to a page. */
+    private static final long EVALUATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final ReplicaLookup replicas;
     private final WorkerProtocol.ReadRequest request;
     private final Page page;
@@ -48,7 +53,13 @@ final class ReadExecution {
     }
 
     WorkerProtocol.Rows finish() {
-        return page.finish(List.copyOf(unfinished));
+        WorkerProtocol.Rows rows = page.finish(List.copyOf(unfinished));
+        if (request.write() == null) {
+            return rows;
+        }
+        long deadlineNanos = System.nanoTime() + EVALUATION_TIMEOUT_NANOS;
+        return ChunkEncoder.encodePage(
+                rows, request.write(), replicas.getPartitionCount(), () -> System.nanoTime() - deadlineNanos > 0);
     }
 
     private @Nullable PageToken readPartition(PartitionReplica replica, @Nullable PageToken token) {

@@ -6,6 +6,8 @@ import dev.tidemark.core.FailStop;
 import dev.tidemark.dataflow.source.KeyCondition;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Schedules reads. A first page starts on the thread that received or released it, so a small read needs no hand-off. If
@@ -69,6 +72,19 @@ public final class ReadService implements AutoCloseable {
             checkServing(request.partition());
             runWhenApplied(newestTimestamp, response, () -> enqueue(pool, response, validation));
         });
+        return response;
+    }
+
+    /** Handles {@link WorkerProtocol#PREPARE_STAGE} without blocking. */
+    public CompletableFuture<WorkerProtocol.ReadResponse> prepareStage(WorkerProtocol.PrepareStage request) {
+        CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();
+        Runnable preparation = () -> CompletableFuture.allOf(IntStream.range(0, replicas.getPartitionCount())
+                        .mapToObj(replicas::findServingReplica)
+                        .filter(Objects::nonNull)
+                        .map(replica -> replica.prepareStage(request.stageId()))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> response.complete(new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0)));
+        runWhenApplied(request.chunkTimestamp(), response, () -> enqueue(scanPool, response, preparation));
         return response;
     }
 

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** Collects the unordered deltas of one run. Callers encode them in place, so that no delta allocates. Not thread-safe. */
 public final class DeltaBuffer {

@@ -25,7 +25,8 @@ public record DeltaBatch(int level, Map<Integer, Run> runs) {
     public static DeltaBatch write(
             RunDirectory directory, StoredTable table, List<DeltaTarget> targets, List<Bytes> chunks) {
         Map<Integer, Run> runs = new HashMap<>();
-        DeltaBuffer deltas = new DeltaBuffer(chunks.stream().mapToInt(Bytes::getLength).sum());
+        DeltaBuffer deltas =
+                new DeltaBuffer(chunks.stream().mapToInt(Bytes::getLength).sum());
         for (DeltaTarget target : targets) {
             deltas.clear();
             target.writeDeltas(new ChunkCursor(table, chunks), deltas);

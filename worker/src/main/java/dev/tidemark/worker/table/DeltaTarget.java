@@ -2,7 +2,6 @@ package dev.tidemark.worker.table;
 
 import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.Keyspace;
-import java.util.List;
 
 /** A keyspace whose changes can be computed from unordered updates of its table, ahead of their commit. */
 public interface DeltaTarget {

@@ -187,7 +187,8 @@ public final class StoredTable implements DeltaTarget {
         while (updates.next()) {
             updates.writePrimaryKey(deltas.startKey());
             if (isAdditive()) {
-                byte[] addition = AdditiveRows.multiply(updates.copyRow(), updates.getDiff(), keyWidth).getEncoded();
+                byte[] addition = AdditiveRows.multiply(updates.copyRow(), updates.getDiff(), keyWidth)
+                        .getEncoded();
                 deltas.startValue().writeRaw(addition, 0, addition.length);
             } else {
                 updates.writeDiffList(deltas.startValue());

@@ -1,0 +1,60 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Sleep;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.view.LinearPlan;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write whose plan only filters and projects one scan, in a form that workers evaluate with a {@link ChunkEncoder}.
+ *
+ * @param steps the plan's operators in order. They are not merged, so a row fails here exactly if it fails in the dataflow.
+ */
+public record RowLocalWrite(int scannedTableId, List<Step> steps, TableDefinition target) {
+    /** A predicate, or a tuple that replaces the row. It needs no statement context. */
+    public record Step(Expression expression, boolean isFilter) {}
+
+    /** Returns null if {@code plan} has another shape, or has to be evaluated by its session. */
+    static @Nullable RowLocalWrite find(ExecutablePlan plan, StatementContext context) {
+        List<Step> steps = new ArrayList<>();
+        Plan.Scan scan = collectSteps(plan.getPlan().source(), steps);
+        TableDefinition target = plan.getTargetTable();
+        if (scan == null
+                || target == null
+                || steps.stream().anyMatch(step -> Expressions.containsNode(step.expression(), Sleep::isCall))) {
+            return null;
+        }
+        steps.replaceAll(step -> new Step(Expressions.bindContext(step.expression(), context), step.isFilter()));
+        return new RowLocalWrite(scan.tableId(), steps, target);
+    }
+
+    private static Plan.@Nullable Scan collectSteps(Plan plan, List<Step> steps) {
+        switch (plan) {
+            case Plan.Scan scan -> {
+                Expression filter = LinearPlan.collapse(scan).getFilter();
+                if (filter != null) {
+                    steps.addFirst(new Step(filter, true));
+                }
+                return scan;
+            }
+            case Plan.Filter filter -> {
+                steps.addFirst(new Step(filter.predicate(), true));
+                return collectSteps(filter.input(), steps);
+            }
+            case Plan.Project project -> {
+                steps.addFirst(new Step(new Expression.Tuple(project.expressions(), SqlType.RECORD), false));
+                return collectSteps(project.input(), steps);
+            }
+            default -> {
+                return null;
+            }
+        }
+    }
+}
