@@ -36,6 +36,9 @@ public final class CompareCommand implements Callable<Integer> {
     private static final int POSTGRES_PORT_OFFSET = 495;
     private static final int STANDBY_COUNT = 2;
 
+    /** Unreported sweeps on each server, after which the JVMs have compiled the code of a sweep. */
+    private static final int WARM_UP_SWEEP_COUNT = 2;
+
     @Mixin
     ClusterOptions clusterOptions = new ClusterOptions();
 
@@ -168,6 +171,9 @@ public final class CompareCommand implements Callable<Integer> {
         Row duration = addRow("Sweep duration, with the same indexes and no views", "s");
         for (Server server : servers) {
             server.freight.loadDataset(false);
+            for (int index = 0; index < WARM_UP_SWEEP_COUNT; index++) {
+                server.freight.runSweep(common.seed);
+            }
         }
         for (int repeat = 0; repeat < repeatCount; repeat++) {
             for (Server server : servers) {
@@ -184,6 +190,7 @@ public final class CompareCommand implements Callable<Integer> {
         Row row = addRow("Highest freight rate with a correction p99 of 20 ms", "corrections/s");
         for (Server server : servers) {
             server.freight.loadDataset(true);
+            server.freight.warmUp(common.seed);
         }
         for (int repeat = 0; repeat < repeatCount; repeat++) {
             for (Server server : servers) {

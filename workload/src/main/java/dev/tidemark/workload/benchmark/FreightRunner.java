@@ -9,6 +9,7 @@ import dev.tidemark.workload.load.Violations;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalDouble;
 import picocli.CommandLine;
 
@@ -16,6 +17,8 @@ import picocli.CommandLine;
 record FreightRunner(String url, double scale, int sessionCount, MicroOptions options, Violations violations) {
     private static final double MAX_P99_MILLIS = 20;
     private static final double CORRECTIONS_PER_SECOND_AT_SCALE_1 = 6000;
+    private static final double INITIAL_RATE_FACTOR = 0.25;
+    private static final int WARM_UP_DURATION_FACTOR = 3;
 
     void loadDataset(boolean withViews) throws SQLException {
         List<String> arguments = Lists.newArrayList("--url=" + url, "--scale=" + scale);
@@ -37,22 +40,39 @@ record FreightRunner(String url, double scale, int sessionCount, MicroOptions op
                 "--duration=1");
     }
 
+    /** Runs unreported load. A first trial that failed on cold code would bound the whole search from above. */
+    void warmUp(long seed) throws SQLException, IOException {
+        runSteadyLoad(seed, INITIAL_RATE_FACTOR, WARM_UP_DURATION_FACTOR * options.durationSeconds);
+    }
+
     /** Returns the highest correction rate, with all other rates in proportion, that meets the p99 limit. */
     double findHighestRate(long seed) throws SQLException, IOException {
-        RateSearch search = new RateSearch(0.25);
+        RateSearch search = new RateSearch(INITIAL_RATE_FACTOR);
         for (OptionalDouble factor = search.getNextRate(); factor.isPresent(); factor = search.getNextRate()) {
-            FreightReport report = runFreight(
-                    seed,
-                    "--scale=" + factor.getAsDouble(),
-                    "--sessions=" + sessionCount,
-                    "--sweeps=0",
-                    "--warmup=" + options.warmupSeconds,
-                    "--duration=" + options.durationSeconds);
-            search.recordResult(report.getLatency("steady", "correction").p99Millis() <= MAX_P99_MILLIS
+            FreightReport report = runSteadyLoad(seed, factor.getAsDouble(), options.durationSeconds);
+            double p99Millis = report.getLatency("steady", "correction").p99Millis();
+            System.err.printf(
+                    Locale.ROOT,
+                    "Rate search on %s: %,.0f corrections/s have a p99 of %.1f ms%n",
+                    url,
+                    factor.getAsDouble() * CORRECTIONS_PER_SECOND_AT_SCALE_1,
+                    p99Millis);
+            search.recordResult(p99Millis <= MAX_P99_MILLIS
                     && report.unsentRequests() == 0
                     && report.counters().abandoned() == 0);
         }
         return search.getHighestPassingRate() * CORRECTIONS_PER_SECOND_AT_SCALE_1;
+    }
+
+    private FreightReport runSteadyLoad(long seed, double rateFactor, int durationSeconds)
+            throws SQLException, IOException {
+        return runFreight(
+                seed,
+                "--scale=" + rateFactor,
+                "--sessions=" + sessionCount,
+                "--sweeps=0",
+                "--warmup=" + options.warmupSeconds,
+                "--duration=" + durationSeconds);
     }
 
     private FreightReport runFreight(long seed, String... extraArguments) throws SQLException, IOException {

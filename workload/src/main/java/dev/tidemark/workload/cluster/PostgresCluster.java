@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,9 +64,19 @@ public final class PostgresCluster implements AutoCloseable {
                 System.getenv("TIDEMARK_POSTGRES_BIN"), System.getenv().getOrDefault("PATH", ""));
         return Splitter.on(File.pathSeparatorChar)
                 .splitToStream(searchPath)
-                .map(Path::of)
-                .filter(path -> Files.isExecutable(path.resolve("initdb")))
-                .findFirst();
+                .map(directory -> Path.of(directory, "initdb"))
+                .filter(Files::isExecutable)
+                .findFirst()
+                .map(PostgresCluster::resolveInstallation);
+    }
+
+    /** The PATH may hold links to only some of the programs. */
+    private static Path resolveInstallation(Path program) {
+        try {
+            return Objects.requireNonNull(program.toRealPath().getParent());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Creates and starts the servers, and returns the primary's URL. */
