@@ -64,6 +64,18 @@ class KeyCodecTest {
                 .containsExactlyElementsOf(pair);
     }
 
+    @Property
+    void encodedValueHasTheKeyOfItsValue(@ForAll("pairsOfOneType") List<Object> pair) {
+        ByteReader reader = new ByteReader(Row.of(pair.toArray()).getEncoded());
+        ByteWriter key = new ByteWriter(0);
+        reader.readUnsigned();
+
+        ValueCodec.skipValue(reader);
+        KeyCodec.writeEncodedValue(key, reader);
+
+        assertThat(key.toByteArray()).isEqualTo(KeyCodec.encode(pair.get(1)).getArray());
+    }
+
     @Test
     void intervalsCompareByTheirSpan() {
         assertThat(KeyCodec.encode(new Interval(1, 0, 0)))
