@@ -9,7 +9,8 @@ package dev.tidemark.dataflow;
  * @param maxJoinRowCount the rows of one join input that stay in memory if they can also be looked up by index
  * @param topRowsSlack the rows past a LIMIT that a live dataflow reads, to absorb deletions without another read
  * @param maxViewLagRowCount the changed rows that a read of a materialized view catches up on before it seeks another way
- * @param sortRunBytes the memory that a sort fills before it spills; the groups of a query fill a few times as much
+ * @param sortRunBytes the memory of a sort and of each store of spilled rows. A join or an aggregate fills a few times as
+ *     much before it spills.
  */
 public record DataflowLimits(
         MemoryPool memoryPool,

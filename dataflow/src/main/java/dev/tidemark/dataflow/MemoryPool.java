@@ -29,6 +29,11 @@ public final class MemoryPool {
         usedBytes.addAndGet(-byteCount);
     }
 
+    /** Returns whether so little is left that operators should spill what they can. */
+    public boolean isScarce() {
+        return usedBytes.get() > capacityBytes / 2;
+    }
+
     public long getUsedBytes() {
         return usedBytes.get();
     }

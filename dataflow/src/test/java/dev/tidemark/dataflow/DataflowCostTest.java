@@ -23,6 +23,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.function.ResolvedCall;
+import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.view.LinearPlan;
@@ -38,6 +39,9 @@ import org.junit.jupiter.api.Test;
 class DataflowCostTest {
     private static final int ROW_COUNT = 20_000;
     private static final long MEMORY_LIMIT_BYTES = 6 << 20;
+
+    /** Too little for {@link #ROW_COUNT} rows, values or groups. */
+    private static final long SPILL_LIMIT_BYTES = 3 << 19;
 
     private final FakeDatabase database = new FakeDatabase(TestPlans.CATALOG, 1);
     private final MemoryPool pool = new MemoryPool(1L << 30);
@@ -191,13 +195,70 @@ class DataflowCostTest {
     }
 
     @Test
-    void unindexedJoinPastTheMemoryLimitFailsWith53200() {
-        database.setLimits(new DataflowLimits(pool, MEMORY_LIMIT_BYTES, 1000, 1000, 8, 1, 1));
-        Plan plan = createJoin(Plan.JoinKind.INNER, createScan(UNINDEXED), 3, createScan(UNINDEXED), 3);
+    void unindexedJoinSpillsAndCatchesUpFromTheChanges() {
+        database.setLimits(new DataflowLimits(pool, SPILL_LIMIT_BYTES, 1000, 1000, 8, 1, 1 << 18));
+        Plan plan = createJoin(Plan.JoinKind.INNER, createScan(UNINDEXED), 3, createScan(INDEXED), 3);
+        assertThat(TestPlans.queryRows(plan, database)).hasSize(ROW_COUNT).allSatisfy((row, count) -> {
+            assertThat(row.get(0)).isEqualTo(row.get(4));
+            assertThat(count).isOne();
+        });
+        try (Dataflow dataflow = startLive(plan)) {
+            database.beginTransaction();
+            database.deleteRow(UNINDEXED, Row.of(3L));
+            database.upsertRow(INDEXED, Row.of(5L, 0L, 0L, 19_000L));
+            long rowCountBefore = database.getReturnedRowCount();
+            assertThat(addUpdates(new HashMap<>(), dataflow.advance(1)))
+                    .isEqualTo(Map.of(
+                            Row.of(3L, 3L, 3L, 3L, 3L, 1L, 3L, 3L), -1L,
+                            Row.of(5L, 5L, 5L, 5L, 5L, 2L, 5L, 5L), -1L,
+                            Row.of(19_000L, 19_000L, 2L, 19_000L, 5L, 0L, 0L, 19_000L), 1L));
+            assertThat(database.getReturnedRowCount() - rowCountBefore).isEqualTo(3);
+        }
+        assertThat(pool.getUsedBytes()).isZero();
+    }
 
+    @Test
+    void rightRowsOfOneKeyPastTheMemoryLimitFailWith53200() {
+        database.setLimits(new DataflowLimits(pool, SPILL_LIMIT_BYTES, 1000, 1000, 8, 1, 1 << 18));
+        Plan plan = new Plan.Join(Plan.JoinKind.INNER, createScan(UNINDEXED), createScan(INDEXED), List.of(), null);
         assertThatThrownBy(() -> TestPlans.queryRows(plan, database))
                 .isInstanceOfSatisfying(
                         SqlException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.OUT_OF_MEMORY));
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void distinctValuesAndExtremesSpillAndCatchUp() {
+        database.setLimits(new DataflowLimits(pool, SPILL_LIMIT_BYTES, 1000, 1000, 8, 1, 1 << 18));
+        AggregateCall distinctCount = new AggregateCall("count", List.of(createColumn(3)), true, null, SqlType.INT8);
+        Plan plan = new Plan.Aggregate(
+                createScan(UNINDEXED),
+                List.of(),
+                List.of(distinctCount, createCall("min", createColumn(3)), createCall("max", createColumn(3))));
+        assertThat(TestPlans.queryRows(plan, database)).containsOnlyKeys(Row.of(20_000L, 0L, 19_999L));
+        try (Dataflow dataflow = startLive(plan)) {
+            database.beginTransaction();
+            database.deleteRow(UNINDEXED, Row.of(0L));
+            database.upsertRow(UNINDEXED, Row.of(19_999L, 0L, 0L, 7L));
+            assertThat(addUpdates(new HashMap<>(), dataflow.advance(1)))
+                    .isEqualTo(Map.of(Row.of(20_000L, 0L, 19_999L), -1L, Row.of(19_998L, 1L, 19_998L), 1L));
+        }
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void spilledGroupsOfALiveDataflowCatchUp() {
+        database.setLimits(new DataflowLimits(pool, SPILL_LIMIT_BYTES, 1000, 1000, 8, 1, 1 << 18));
+        Plan plan = new Plan.Aggregate(createScan(INDEXED), List.of(createColumn(1)), List.of(createCall("count")));
+        try (Dataflow dataflow = startLive(plan)) {
+            database.beginTransaction();
+            Map<Row, Long> expected = new HashMap<>();
+            for (long group = 0; group < ROW_COUNT / 2; group += 100) {
+                database.deleteRow(INDEXED, Row.of(2 * group));
+                expected.putAll(Map.of(Row.of(group, 2L), -1L, Row.of(group, 1L), 1L));
+            }
+            assertThat(addUpdates(new HashMap<>(), dataflow.advance(1))).isEqualTo(expected);
+        }
         assertThat(pool.getUsedBytes()).isZero();
     }
 

@@ -39,7 +39,7 @@ public final class PlanGenerator {
         withErrors = random.nextBoolean() && mayFail;
     }
 
-    /** Returns limits that are either the defaults or so small that joins change their strategy. */
+    /** Returns limits that are either the defaults or so small that joins change their strategy and operators spill. */
     public DataflowLimits generateLimits() {
         return random.nextBoolean()
                 ? DataflowLimits.DEFAULT
@@ -50,7 +50,7 @@ public final class PlanGenerator {
                         random.nextInt(12),
                         random.nextInt(3),
                         random.nextInt(20),
-                        200 + random.nextInt(1000));
+                        1 + random.nextInt(random.nextBoolean() ? 100 : 1000));
     }
 
     /** Commits up to {@code maxWriteCount} writes, skipping those whose old or new row {@code isProtected}. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The final step of each aggregate function. The methods throw {@link SqlException} for a result that is out of range. */
@@ -47,19 +48,24 @@ final class AggregateFunctions {
             return values.getDistinctCount();
         }
         ExactSum sum = new ExactSum();
-        values.forEach(true, sum::add);
+        values.forEachDistinct(sum::add);
         return finishSum(call, sum, values.getDistinctCount());
     }
 
     /** Returns {@code string_agg} or {@code array_agg}. Rows that the call's order does not separate sort by their values. */
     static @Nullable Object finishCollection(AggregateCall call, ValueMultiset values) {
         List<Row> inputs = new ArrayList<>();
-        values.forEach(call.distinct(), (value, count) -> {
+        ObjLongConsumer<Object> collector = (value, count) -> {
             if (count + inputs.size() > Limits.MAX_ROW_BYTES) {
                 throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, call.function() + " has too many input rows");
             }
             inputs.addAll(Collections.nCopies((int) count, (Row) value));
-        });
+        };
+        if (call.distinct()) {
+            values.forEachDistinct(collector);
+        } else {
+            values.forEach(collector);
+        }
         List<SortKey> order = new ArrayList<>();
         for (AggregateCall.Ordering ordering : call.order()) {
             order.add(

@@ -4,6 +4,7 @@ import com.google.common.base.Verify;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.ExactSum;
 import dev.tidemark.sql.expression.Expressions;
@@ -11,40 +12,24 @@ import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.view.AggregateLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one group of an aggregation: the sum of its additive rows, and the multisets of its value keys. */
 final class AggregateGroup {
-    /** What is kept of the values of a key. */
-    enum Retention {
-        NONE,
-        EXTREMES,
-        ALL
-    }
-
-    /** What all groups of one operator share. */
-    record Shape(AggregateLayout layout, int keyWidth, List<Retention> retentions) {
-        static Shape of(AggregateLayout layout, int keyWidth, boolean insertOnly) {
-            List<Retention> retentions =
-                    new ArrayList<>(Collections.nCopies(layout.keys().size(), Retention.NONE));
-            for (AggregateLayout.Output output : layout.outputs()) {
-                switch (output) {
-                    case AggregateLayout.Extreme(int keyIndex, boolean _)
-                    when retentions.get(keyIndex) == Retention.NONE ->
-                        retentions.set(keyIndex, insertOnly ? Retention.EXTREMES : Retention.ALL);
-                    case AggregateLayout.Distinct(AggregateCall _, int keyIndex) ->
-                        retentions.set(keyIndex, Retention.ALL);
-                    case AggregateLayout.Collect(AggregateCall _, int keyIndex) ->
-                        retentions.set(keyIndex, Retention.ALL);
-                    default -> {}
-                }
-            }
-            return new Shape(layout, keyWidth, retentions);
-        }
-    }
+    /**
+     * What all groups of one operator share.
+     *
+     * @param usages one for each key of {@code layout}
+     * @param insertOnly whether all retractions precede all insertions
+     */
+    record Shape(
+            AggregateLayout layout,
+            int keyWidth,
+            List<ValueUsage> usages,
+            boolean insertOnly,
+            SpilledValues.SharedStore valueStore) {}
 
     private final Shape shape;
     private final Row key;
@@ -57,10 +42,11 @@ final class AggregateGroup {
         this.key = key;
         sums = new ExactSum[shape.layout().sums().size()];
         Arrays.setAll(sums, _ -> new ExactSum());
-        values = new ValueMultiset[shape.retentions().size()];
+        values = new ValueMultiset[shape.usages().size()];
         for (int index = 0; index < values.length; index++) {
-            Retention retention = shape.retentions().get(index);
-            values[index] = retention == Retention.NONE ? null : new ValueMultiset(retention == Retention.EXTREMES);
+            ValueUsage usage = shape.usages().get(index);
+            values[index] =
+                    usage.needsAnyValue() ? new ResidentValues(shape.valueStore(), usage, shape.insertOnly()) : null;
         }
     }
 
@@ -75,7 +61,7 @@ final class AggregateGroup {
             ValueMultiset multiset = values[index];
             Object value = additiveRow.get(index);
             if (multiset != null && value != null && rowCount != 0) {
-                multiset.add(value, rowCount, memory);
+                values[index] = multiset.add(value, rowCount, memory);
             }
         }
     }
@@ -98,12 +84,23 @@ final class AggregateGroup {
     private Row computeRow() {
         List<AggregateLayout.Output> outputs = shape.layout().outputs();
         @Nullable Object[] row = new Object[outputs.size()];
-        try {
-            Arrays.setAll(row, index -> computeValue(outputs.get(index)));
-            return Row.of(row);
-        } catch (SqlException e) {
-            return createErrorRow(e.getError());
+        for (int index = 0; index < row.length; index++) {
+            try {
+                row[index] = computeValue(outputs.get(index));
+            } catch (SqlException e) {
+                if (isStoreFailure(outputs.get(index), e)) {
+                    throw e;
+                }
+                return createErrorRow(e.getError());
+            }
         }
+        return Row.of(row);
+    }
+
+    /** A failure to read spilled values ends the statement. Unlike an evaluation error, it is not part of the result. */
+    private static boolean isStoreFailure(AggregateLayout.Output output, SqlException failure) {
+        return (output instanceof AggregateLayout.Extreme || output instanceof AggregateLayout.Distinct)
+                && failure.getState() != SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
     }
 
     /** An accumulation replaces a key that fails by NULL, so a computed key that is NULL may be unknown. */

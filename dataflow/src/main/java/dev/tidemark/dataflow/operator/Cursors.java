@@ -1,5 +1,8 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
@@ -49,6 +52,17 @@ public final class Cursors {
                     return batch.isEmpty() ? null : batch;
                 },
                 () -> {});
+    }
+
+    /** Returns the updates of {@code cursor}, which the caller still has to close. */
+    static PeekingIterator<Update> iterateUpdates(UpdateCursor cursor) {
+        return Iterators.peekingIterator(Iterators.concat(new AbstractIterator<Iterator<Update>>() {
+            @Override
+            protected @Nullable Iterator<Update> computeNext() {
+                List<Update> batch = cursor.next();
+                return batch == null ? endOfData() : batch.iterator();
+            }
+        }));
     }
 
     /** Returns what {@code mapper} adds to its list for each update. A batch ends early once it is full. */

@@ -6,21 +6,32 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.sort.ExternalSort;
+import dev.tidemark.dataflow.sort.SpillStore;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the operators of one dataflow, or of one part of it with a shorter life, share: the environment and a memory
- * account. Closing it releases all memory that they reserved. Used by one thread at a time.
+ * account. Closing it releases all memory and temporary files that they hold. Used by one thread at a time.
  */
 public final class Execution implements AutoCloseable {
     /** Memory moves between the root account and the pool in multiples of this, so small statements never touch the pool. */
     private static final long POOL_GRANULARITY_BYTES = 1 << 18;
+
+    /** An operator may fill the memory of this many sort runs before it spills. */
+    private static final int SORT_RUNS_IN_MEMORY = 4;
+
+    /** When memory is scarce, an operator spills once it holds the memory of a sort run divided by this. */
+    private static final int SCARCE_MEMORY_DIVISOR = 4;
 
     private final Environment environment;
     private final StatementContext context;
@@ -29,6 +40,9 @@ public final class Execution implements AutoCloseable {
     private final @Nullable Execution parent;
     private long reservedBytes;
     private long pooledBytes;
+
+    /** The open stores of this execution and of its descendants. */
+    private @Nullable Set<SpillStore> stores;
 
     public Execution(Environment environment, boolean live) {
         this(environment, environment.getSource(), live, null);
@@ -104,6 +118,40 @@ public final class Execution implements AutoCloseable {
         return reservedBytes;
     }
 
+    /** Returns whether the operator that has this execution as its memory account should move its state to disk. */
+    boolean shouldSpill() {
+        DataflowLimits limits = getLimits();
+        return reservedBytes > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR
+                && (reservedBytes > SORT_RUNS_IN_MEMORY * limits.sortRunBytes()
+                        || getRoot().reservedBytes > limits.maxStatementBytes() / 2
+                        || limits.memoryPool().isScarce());
+    }
+
+    private Execution getRoot() {
+        return parent == null ? this : parent.getRoot();
+    }
+
+    /** Returns an empty store, which is closed with this execution or with any of its ancestors. */
+    SpillStore createStore() {
+        SpillStore store = new SpillStore(getLimits(), environment.getCancellation());
+        for (Execution owner = this; owner != null; owner = owner.parent) {
+            owner.stores = owner.stores == null ? new HashSet<>() : owner.stores;
+            owner.stores.add(store);
+        }
+        return store;
+    }
+
+    /** Returns a sort by the ascending key of {@code columns}, which is closed with this execution. */
+    ExternalSort createSort(List<Integer> columns) {
+        return new ExternalSort(RowOrder.appendColumns(List.of(), columns), createStore());
+    }
+
+    /** Returns {@code updates} in the ascending order of the key of {@code columns}. */
+    UpdateCursor sortUpdates(UpdateCursor updates, List<Integer> columns) {
+        Execution sort = createChild(false);
+        return Cursors.withCloseAction(sort.createSort(columns).sort(updates), sort::close);
+    }
+
     /** Accounts for {@code byteCount} more bytes, or fewer if it is negative, and throws 53200 past a limit. */
     void reserve(long byteCount) {
         reservedBytes += byteCount;
@@ -123,7 +171,7 @@ public final class Execution implements AutoCloseable {
         } else {
             throw SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
                     .withDetail("The statement needs more than " + (limits.maxStatementBytes() >> 20) + " MiB.")
-                    .withHint("Index the join columns, or select fewer rows or groups.")
+                    .withHint("Select fewer rows.")
                     .toException();
         }
         pooledBytes = reservedBytes;
@@ -143,6 +191,15 @@ public final class Execution implements AutoCloseable {
         }
         reservedBytes = 0;
         pooledBytes = 0;
+        if (stores != null) {
+            for (Execution owner = parent; owner != null; owner = owner.parent) {
+                if (owner.stores != null) {
+                    owner.stores.removeAll(stores);
+                }
+            }
+            stores.forEach(SpillStore::close);
+            stores = null;
+        }
     }
 
     /** Leaves the pool to the next reservation, so that closing never throws. */

@@ -1,21 +1,25 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
-import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.sort.ExternalSort;
-import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.dataflow.sort.MergeReader;
+import dev.tidemark.dataflow.sort.SpillStore;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,23 +27,34 @@ import org.jspecify.annotations.Nullable;
  * An operator whose output is a function of each group of input rows. It consumes its whole input, and then emits the
  * difference between the new and the old output of the groups that the input touched.
  *
+ * <p>Once the groups fill their memory, the rows of all further groups are sorted on disk, and those groups are computed one
+ * at a time. A live dataflow also keeps these rows in a store, from which it restores a group that changes.
+ *
  * @param <G> the state of a group
  */
 abstract class GroupingOperator<G> implements Operator {
     private static final int GROUP_BYTES = 200;
 
-    /** The groups of a query may fill the memory of this many sort runs before further groups spill. */
-    private static final int SORT_RUNS_IN_MEMORY = 4;
+    /** A spilled group with more bytes of rows than this returns to memory when it changes, so that later changes are cheap. */
+    private static final int MAX_SPILLED_GROUP_BYTES = 1 << 18;
 
     final Execution execution;
     final Operator source;
     private final List<Integer> groupColumns;
+
+    /** The resident groups of a live dataflow, and their memory account. */
     private final Map<Bytes, G> groups = new HashMap<>();
+
+    private final Execution groupMemory;
+
+    /** The input rows of the other groups of a live dataflow, by group key. */
+    private @Nullable SpillStore spilledRows;
 
     GroupingOperator(Execution execution, Node input, List<Integer> groupColumns) {
         this.execution = execution;
         this.source = input.start(execution);
         this.groupColumns = groupColumns;
+        this.groupMemory = execution.createChild(false);
     }
 
     /** Returns the output for an error row that belongs to no group, or null if {@code row} belongs to one. */
@@ -67,12 +82,23 @@ abstract class GroupingOperator<G> implements Operator {
     @Override
     public UpdateCursor advance(long afterTimestamp, long timestamp) {
         Map<Bytes, List<Update>> oldOutputs = new LinkedHashMap<>();
+        Overflow overflow = new Overflow(groupMemory);
         UpdateCursor errors = consumeInput(source.advance(afterTimestamp, timestamp), (key, update) -> {
-            oldOutputs.computeIfAbsent(key, this::computeOldOutput);
-            addUpdate(groups, key, update, execution);
+            G group = groups.get(key);
+            if (group == null && overflow.tryAdd(key, update)) {
+                return;
+            }
+            oldOutputs.computeIfAbsent(key, _ -> group == null ? List.of() : computeOutput(group));
+            addRow(
+                    group == null ? addGroup(groups, key, update.row(), groupMemory) : group,
+                    update.row(),
+                    update.diff(),
+                    groupMemory);
         });
         return Cursors.concatenate(List.of(
-                errors, emitLazily(oldOutputs.entrySet(), entry -> computeChange(entry.getKey(), entry.getValue()))));
+                errors,
+                emitLazily(oldOutputs.entrySet(), entry -> computeChange(entry.getKey(), entry.getValue())),
+                overflow.openOutput(this::computeSpilledChange)));
     }
 
     /** Passes the rows of {@code input} with their group keys to {@code consumer}, and yields the errors of no group. */
@@ -91,14 +117,11 @@ abstract class GroupingOperator<G> implements Operator {
         return groupColumns.isEmpty() ? Bytes.EMPTY : KeyCodec.encodeColumns(row, groupColumns);
     }
 
-    private void addUpdate(Map<Bytes, G> target, Bytes key, Update update, Execution memory) {
-        G group = target.get(key);
-        if (group == null) {
-            memory.reserve(estimateGroupBytes(key));
-            group = createGroup(update.row());
-            target.put(key, group);
-        }
-        addRow(group, update.row(), update.diff(), memory);
+    private G addGroup(Map<Bytes, G> target, Bytes key, Row firstRow, Execution memory) {
+        memory.reserve(estimateGroupBytes(key));
+        G group = createGroup(firstRow);
+        target.put(key, group);
+        return group;
     }
 
     long estimateGroupBytes(Bytes key) {
@@ -113,87 +136,153 @@ abstract class GroupingOperator<G> implements Operator {
                         elements.iterator(), element -> outputs.apply(element).iterator()))));
     }
 
-    private List<Update> computeOldOutput(Bytes key) {
-        G group = groups.get(key);
-        return group == null ? List.of() : computeOutput(group);
-    }
-
     private List<Update> computeChange(Bytes key, List<Update> oldOutput) {
         G group = Objects.requireNonNull(groups.get(key));
-        List<Update> change = new ArrayList<>(computeOutput(group));
-        oldOutput.forEach(update -> change.add(new Update(update.row(), -update.diff())));
-        if (isEmpty(group) && !hasImplicitGroup()) {
+        List<Update> change = subtractOutputs(computeOutput(group), oldOutput);
+        // After a spill, a group that is not resident would be restored from the rows that the store still has.
+        if (isEmpty(group) && !hasImplicitGroup() && spilledRows == null) {
             groups.remove(key);
-            execution.reserve(-estimateGroupBytes(key));
+            groupMemory.reserve(-estimateGroupBytes(key));
         }
+        return change;
+    }
+
+    private static List<Update> subtractOutputs(List<Update> newOutput, List<Update> oldOutput) {
+        List<Update> change = new ArrayList<>(newOutput);
+        oldOutput.forEach(update -> change.add(new Update(update.row(), -update.diff())));
         return Cursors.consolidate(change);
     }
 
-    /**
-     * One load. Its groups are disjoint from those of other loads, so a dataflow that does not advance forgets them after
-     * their output. Once they fill their memory, it sorts the rows of further groups on disk, and computes one at a time.
-     */
+    /** The store already has {@code changes}, so the old output is that of the restored group without them. */
+    private List<Update> computeSpilledChange(SpilledGroup changes, Execution memory) {
+        G group = createGroup(changes.firstRow());
+        long rowBytes = restoreRows(group, changes.key(), memory);
+        List<Update> newOutput = computeOutput(group);
+        changes.updates().forEachRemaining(update -> addRow(group, update.row(), -update.diff(), memory));
+        if (rowBytes > Math.min(MAX_SPILLED_GROUP_BYTES, execution.getLimits().sortRunBytes())) {
+            restoreRows(addGroup(groups, changes.key(), changes.firstRow(), groupMemory), changes.key(), groupMemory);
+        }
+        return subtractOutputs(newOutput, computeOutput(group));
+    }
+
+    /** Adds the spilled rows with {@code key} to {@code group}, and returns their estimated size. */
+    private long restoreRows(G group, Bytes key, Execution memory) {
+        long rowBytes = 0;
+        for (MergeReader rows = Objects.requireNonNull(spilledRows).findRows(key); rows.moveToNext(); ) {
+            Row row = rows.getRow();
+            addRow(group, row, rows.getDiff(), memory);
+            rowBytes += Execution.estimateBytes(row);
+        }
+        return rowBytes;
+    }
+
+    private List<Update> computeSpilledOutput(SpilledGroup rows, Execution memory) {
+        G group = createGroup(rows.firstRow());
+        rows.updates().forEachRemaining(update -> addRow(group, update.row(), update.diff(), memory));
+        return computeOutput(group);
+    }
+
+    /** The updates that one load or advance has for a group that is not resident. They must be drained. */
+    private record SpilledGroup(Bytes key, Row firstRow, Iterator<Update> updates) {}
+
+    /** The updates of one load or advance whose groups are not resident. */
+    private final class Overflow {
+        private final Execution residentMemory;
+        private final Execution resources = execution.createChild(false);
+        private @Nullable ExternalSort sort;
+
+        Overflow(Execution residentMemory) {
+            this.residentMemory = residentMemory;
+        }
+
+        /** Takes an update whose group is not resident, or returns false if the group may become resident. */
+        boolean tryAdd(Bytes key, Update update) {
+            if (sort == null) {
+                if (spilledRows == null && !residentMemory.shouldSpill()) {
+                    return false;
+                }
+                sort = resources.createSort(groupColumns);
+            }
+            sort.add(update);
+            if (execution.isLive()) {
+                spilledRows = spilledRows == null ? execution.createStore() : spilledRows;
+                spilledRows.add(key, update.row(), update.diff());
+            }
+            return true;
+        }
+
+        /** Returns the results of {@code function}, which gets a memory account that lasts for one group. */
+        UpdateCursor openOutput(BiFunction<SpilledGroup, Execution, List<Update>> function) {
+            UpdateCursor output = Cursors.defer(Cursors.EMPTY, () -> {
+                if (sort == null) {
+                    return Cursors.EMPTY;
+                }
+                PeekingIterator<Update> updates = Cursors.iterateUpdates(sort.sort(Cursors.EMPTY));
+                return Cursors.fromIterator(Iterators.concat(new AbstractIterator<Iterator<Update>>() {
+                    @Override
+                    protected @Nullable Iterator<Update> computeNext() {
+                        if (!updates.hasNext()) {
+                            return endOfData();
+                        }
+                        try (Execution memory = resources.createChild(false)) {
+                            return function.apply(readGroup(updates), memory).iterator();
+                        }
+                    }
+                }));
+            });
+            return Cursors.withCloseAction(output, resources::close);
+        }
+
+        private SpilledGroup readGroup(PeekingIterator<Update> updates) {
+            Row firstRow = updates.peek().row();
+            Bytes key = encodeKey(firstRow);
+            return new SpilledGroup(key, firstRow, new AbstractIterator<>() {
+                @Override
+                protected @Nullable Update computeNext() {
+                    execution.getEnvironment().getCancellation().throwIfCancelled();
+                    return updates.hasNext() && encodeKey(updates.peek().row()).equals(key)
+                            ? updates.next()
+                            : endOfData();
+                }
+            });
+        }
+    }
+
+    /** One load. Its groups are disjoint from those of other loads, so a dataflow that does not advance forgets them. */
     private final class Load {
         private final Map<Bytes, G> loaded = new LinkedHashMap<>();
-        private final Execution memory = execution.isLive() ? execution : execution.createChild(false);
-        private @Nullable ExternalSort overflow;
+        private final Execution memory = execution.isLive() ? groupMemory : execution.createChild(false);
+        private final Overflow overflow = new Overflow(memory);
 
         UpdateCursor open(UpdateCursor input) {
             if (hasImplicitGroup()) {
                 loaded.put(Bytes.EMPTY, createGroup(Row.EMPTY));
             }
-            UpdateCursor output = Cursors.concatenate(List.of(
+            return Cursors.concatenate(List.of(
                     consumeInput(input, this::addOrSpill),
-                    emitLazily(loaded.values(), GroupingOperator.this::computeOutput),
-                    Cursors.defer(Cursors.EMPTY, this::finishLoad)));
-            return execution.isLive() ? output : Cursors.withCloseAction(output, this::releaseResources);
+                    Cursors.withCloseAction(
+                            emitLazily(loaded.values(), GroupingOperator.this::computeOutput), this::releaseGroups),
+                    overflow.openOutput(GroupingOperator.this::computeSpilledOutput)));
         }
 
         private void addOrSpill(Bytes key, Update update) {
-            DataflowLimits limits = execution.getLimits();
-            if (overflow == null
-                    && !execution.isLive()
-                    && memory.getReservedBytes() > SORT_RUNS_IN_MEMORY * limits.sortRunBytes()) {
-                overflow = new ExternalSort(RowOrder.appendColumns(List.of(), groupColumns), limits);
-            }
-            if (overflow == null || loaded.containsKey(key)) {
-                addUpdate(loaded, key, update, memory);
-            } else {
-                overflow.add(update);
+            G group = loaded.get(key);
+            if (group != null || !overflow.tryAdd(key, update)) {
+                addRow(
+                        group == null ? addGroup(loaded, key, update.row(), memory) : group,
+                        update.row(),
+                        update.diff(),
+                        memory);
             }
         }
 
-        private UpdateCursor finishLoad() {
+        private void releaseGroups() {
             if (execution.isLive()) {
                 groups.putAll(loaded);
+            } else {
+                memory.close();
             }
-            if (overflow == null) {
-                return Cursors.EMPTY;
-            }
-            forgetGroups();
-            UpdateCursor completedGroups = execution.mapUpdates(overflow.sort(Cursors.EMPTY), (update, output) -> {
-                Bytes key = encodeKey(update.row());
-                if (!loaded.containsKey(key)) {
-                    loaded.values().forEach(group -> output.addAll(computeOutput(group)));
-                    forgetGroups();
-                }
-                addUpdate(loaded, key, update, memory);
-            });
-            return Cursors.concatenate(
-                    List.of(completedGroups, emitLazily(loaded.values(), GroupingOperator.this::computeOutput)));
-        }
-
-        private void forgetGroups() {
-            // Clearing a hash map costs its capacity, which stays large.
-            loaded.values().removeIf(_ -> true);
-            memory.close();
-        }
-
-        private void releaseResources() {
-            memory.close();
-            if (overflow != null) {
-                overflow.close();
-            }
+            loaded.clear();
         }
     }
 }

@@ -136,7 +136,7 @@ final class JoinMatcher {
                 addError(left, right, e.getError(), output);
             }
         }
-        for (Update right : index.getBucket(JoinKeys.UNKNOWN_KEY).getEntries()) {
+        for (Update right : index.getUnknownKeyRows().getEntries()) {
             if (haveEqualKnownKeys(left.row(), right.row())) {
                 addError(left, right, ErrorRows.getError(right.row()), output);
             }

@@ -2,6 +2,7 @@ package dev.tidemark.dataflow.operator;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -10,10 +11,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +29,8 @@ final class JoinOperator implements Operator {
     /** The most batches of left rows whose right rows are read at the same time. */
     private static final int MAX_OPEN_PROBES = 8;
 
-    /** The number of changed right keys whose left rows are read together. */
-    private static final int KEYS_PER_SLICE = 4 * Cursors.BATCH_SIZE;
+    /** The most right changes whose left rows are read together. */
+    private static final int MAX_SLICE_SIZE = 4 * Cursors.BATCH_SIZE;
 
     private static final int MAX_OPEN_SLICES = 4;
 
@@ -74,7 +76,12 @@ final class JoinOperator implements Operator {
 
     @Override
     public UpdateCursor advance(long afterTimestamp, long timestamp) {
-        ChangeSlices slices = new ChangeSlices(right.openChanges(afterTimestamp, timestamp), afterTimestamp, timestamp);
+        ChangeSlices slices = new ChangeSlices(
+                execution.sortUpdates(
+                        right.openChanges(afterTimestamp, timestamp),
+                        matcher.getRightKeys().columns()),
+                afterTimestamp,
+                timestamp);
         return Cursors.concatenate(List.of(
                 Cursors.flatten(slices::pollOutput, slices::close),
                 new ProbeQueue(left.advance(afterTimestamp, timestamp), timestamp).openOutput()));
@@ -98,7 +105,8 @@ final class JoinOperator implements Operator {
 
     /** Joins left updates in order, and reads the right rows of later batches meanwhile. */
     private final class ProbeQueue {
-        private final UpdateCursor input;
+        private UpdateCursor input;
+        private boolean inputSorted;
         private final long timestamp;
         private final Deque<Probe> pending = new ArrayDeque<>(2);
         private Iterator<List<Update>> batches = Collections.emptyIterator();
@@ -127,6 +135,11 @@ final class JoinOperator implements Operator {
             }
             openProbeLimit = Math.min(MAX_OPEN_PROBES, openProbeLimit + 1);
             RowIndex matches = probe.request().awaitRows();
+            if (!inputSorted && right.prefersKeyOrder()) {
+                pending.addFirst(probe);
+                sortRemainingInput();
+                return Cursors.EMPTY;
+            }
             Iterator<@Nullable Bytes> keys = probe.keys().iterator();
             UpdateCursor output = execution.mapUpdates(UpdateCursor.of(probe.updates()), (update, rows) -> {
                 Bytes key = keys.next();
@@ -136,6 +149,22 @@ final class JoinOperator implements Operator {
                 matcher.joinRow(update, key, matches, execution.getContext(), rows);
             });
             return Cursors.withCloseAction(output, probe.request()::close);
+        }
+
+        /** Turns the rest of the join into a merge, which reads the spilled right rows once. */
+        private void sortRemainingInput() {
+            List<UpdateCursor> remaining = new ArrayList<>();
+            for (Probe probe : pending) {
+                probe.request().close();
+                remaining.add(UpdateCursor.of(probe.updates()));
+            }
+            pending.clear();
+            batches.forEachRemaining(batch -> remaining.add(UpdateCursor.of(batch)));
+            remaining.add(inputEnded ? Cursors.withCloseAction(Cursors.EMPTY, input::close) : input);
+            input = execution.sortUpdates(
+                    Cursors.concatenate(remaining), matcher.getLeftKeys().columns());
+            inputSorted = true;
+            inputEnded = false;
         }
 
         private void fillQueue() {
@@ -179,19 +208,19 @@ final class JoinOperator implements Operator {
     private record Slice(RowIndex changes, Map<Bytes, Row> samples) {}
 
     /**
-     * Splits the right changes into slices and joins each with the old left rows. An inner join streams them. The other
-     * kinds need all changes of a key together, so they read the changes first.
+     * Splits the right changes, which are sorted by key, into slices and joins each with the old left rows. All changes of
+     * a key are in one slice, unless the join is an inner join.
      */
     private final class ChangeSlices {
         private final UpdateCursor input;
         private final long afterTimestamp;
         private final long timestamp;
-        private final Deque<Slice> slices = new ArrayDeque<>(1);
+        private final PeekingIterator<Update> changes;
         private final Deque<UpdateCursor> openOutputs = new ArrayDeque<>(1);
-        private boolean inputEnded;
 
         ChangeSlices(UpdateCursor input, long afterTimestamp, long timestamp) {
             this.input = input;
+            this.changes = Cursors.iterateUpdates(input);
             this.afterTimestamp = afterTimestamp;
             this.timestamp = timestamp;
         }
@@ -210,13 +239,10 @@ final class JoinOperator implements Operator {
         }
 
         private @Nullable UpdateCursor joinNextSlice() {
-            if (slices.isEmpty()) {
-                readSlices();
-            }
-            Slice slice = slices.poll();
-            if (slice == null) {
+            if (!changes.hasNext()) {
                 return null;
             }
+            Slice slice = readSlice();
             boolean hasUnknownKey = slice.samples().remove(JoinKeys.UNKNOWN_KEY) != null;
             JoinRightState.Request request =
                     right.requestCurrentRows(List.copyOf(slice.samples().values()), timestamp);
@@ -234,35 +260,28 @@ final class JoinOperator implements Operator {
             });
         }
 
-        private void readSlices() {
-            Map<Bytes, Slice> slicesByKey = new HashMap<>();
-            long updateCount = 0;
-            while (!inputEnded && (matcher.testsExistence() || slices.isEmpty() || updateCount < KEYS_PER_SLICE)) {
-                List<Update> batch = input.next();
-                inputEnded = batch == null;
-                for (Update update : batch == null ? List.<Update>of() : batch) {
-                    Bytes key = matcher.getRightKeys().encodeKey(update.row());
-                    if (key != null) {
-                        Slice slice = slicesByKey.computeIfAbsent(key, _ -> getOpenSlice());
-                        slice.changes().add(key, update);
-                        slice.samples().putIfAbsent(key, update.row());
-                        right.applyChange(key, update);
-                        updateCount++;
-                    }
+        private Slice readSlice() {
+            Slice slice = new Slice(matcher.createRightIndex(execution), new LinkedHashMap<>());
+            int sliceSize = Math.min(MAX_SLICE_SIZE, execution.getLimits().maxJoinKeyCount());
+            for (int changeCount = 0; changes.hasNext(); changeCount++) {
+                Bytes key = matcher.getRightKeys().encodeKey(changes.peek().row());
+                if (changeCount > sliceSize
+                        && !(matcher.testsExistence() && slice.samples().containsKey(key))) {
+                    break;
+                }
+                Update update = changes.next();
+                if (key != null) {
+                    slice.changes().add(key, update);
+                    slice.samples().putIfAbsent(key, update.row());
+                    right.applyChange(key, update);
                 }
             }
-        }
-
-        private Slice getOpenSlice() {
-            if (slices.isEmpty() || slices.getLast().samples().size() >= KEYS_PER_SLICE) {
-                slices.add(new Slice(matcher.createRightIndex(execution), new HashMap<>()));
-            }
-            return slices.getLast();
+            return slice;
         }
 
         private UpdateCursor openLeftRows(Map<Bytes, Row> samples) {
             if (leftRows != null) {
-                return openBuckets(Iterators.transform(samples.keySet().iterator(), leftRows::getBucket));
+                return openKeptRows(leftRows, samples.keySet());
             }
             return samples.isEmpty()
                     ? Cursors.EMPTY
@@ -275,18 +294,16 @@ final class JoinOperator implements Operator {
         private UpdateCursor openAllLeftRows() {
             return leftRows == null
                     ? node.leftLookup().get().evaluate(null, afterTimestamp, execution)
-                    : openBuckets(leftRows.getBuckets().iterator());
+                    : openKeptRows(leftRows, Collections.singleton(null));
         }
 
-        private UpdateCursor openBuckets(Iterator<RowBucket> buckets) {
-            return Cursors.fromIterator(Iterators.concat(
-                    Iterators.transform(buckets, bucket -> bucket.getEntries().iterator())));
+        private static UpdateCursor openKeptRows(RowIndex index, Set<? extends @Nullable Bytes> keys) {
+            return Cursors.fromIterator(Iterators.concat(Iterators.transform(keys.iterator(), index::iterateRows)));
         }
 
         void close() {
             input.close();
             openOutputs.forEach(UpdateCursor::close);
-            slices.forEach(slice -> slice.changes().close());
         }
     }
 }

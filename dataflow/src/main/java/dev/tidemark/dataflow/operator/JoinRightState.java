@@ -13,7 +13,8 @@ import java.util.Set;
  * Provides the right rows that batches of left rows need.
  *
  * <p>It starts by loading only the keys of the left rows, which keeps the read set narrow. After too many keys it loads
- * the whole input if that is small. Otherwise it stops keeping rows, and looks them up for each batch.
+ * the whole input if that is small. Otherwise it stops keeping rows, and looks them up for each batch. Without
+ * the indexes for that it loads the whole input however large it is, which may spill.
  */
 final class JoinRightState {
     private static final int KEY_BYTES = 120;
@@ -123,16 +124,33 @@ final class JoinRightState {
     /** Returns whether {@link #changeStrategy} is due. */
     boolean isOverLimit() {
         DataflowLimits limits = execution.getLimits();
-        return strategy == Strategy.LOAD_KEYS
-                && input.indexed()
-                && (input.resumable() || !execution.isLive())
-                && (loadedKeys.size() > limits.maxJoinKeyCount()
+        if (strategy != Strategy.LOAD_KEYS) {
+            return false;
+        }
+        return supportsLookups()
+                ? loadedKeys.size() > limits.maxJoinKeyCount()
                         || (index.getEntryCount() > limits.maxJoinRowCount()
-                                && loadedKeys.size() > MIN_LOOKUP_KEY_COUNT));
+                                && loadedKeys.size() > MIN_LOOKUP_KEY_COUNT)
+                : loadedKeys.size() > limits.maxJoinRowCount();
+    }
+
+    private boolean supportsLookups() {
+        return input.indexed() && (input.resumable() || !execution.isLive());
+    }
+
+    /** Returns whether all right rows are on disk, so that the left rows should arrive in the order of their keys. */
+    boolean prefersKeyOrder() {
+        return strategy != Strategy.LOAD_KEYS && index.isSpilled();
     }
 
     /** Stops tracking single keys. No request may be open. */
     void changeStrategy(long timestamp) {
+        if (!supportsLookups()) {
+            restartOperator(Strategy.LOAD_ALL);
+            // The earlier left rows depend on the right input even if no later one has a key.
+            requestAllRows(timestamp).awaitRows();
+            return;
+        }
         boolean mayBeSmall = input.streaming()
                 && index.getEntryCount() <= execution.getLimits().maxJoinRowCount();
         if (!(mayBeSmall && tryLoadAll(timestamp))) {

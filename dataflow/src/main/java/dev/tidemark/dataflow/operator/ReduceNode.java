@@ -14,10 +14,23 @@ import org.jspecify.annotations.Nullable;
  * Computes aggregates from additive rows, whether replicas, a materialized view or a projection produced them.
  *
  * @param keyWidth the number of key columns of the additive rows, which may exceed that of the layout
- * @param monotonic whether a load yields any retractions before all insertions, so that min and max need not keep every value
+ * @param monotonic whether a load of committed rows yields any retractions before all insertions, so that min and max
+ *     need not keep every value. The uncommitted changes of a transaction arrive last.
  */
-record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean monotonic) implements Node {
+record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean monotonic, List<ValueUsage> usages)
+        implements Node {
     private static final int SUM_BYTES = 56;
+
+    ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean monotonic) {
+        this(
+                input,
+                layout,
+                keyWidth,
+                monotonic,
+                IntStream.range(0, layout.keys().size())
+                        .mapToObj(index -> ValueUsage.of(layout, index))
+                        .toList());
+    }
 
     @Override
     public Operator start(Execution execution) {
@@ -38,7 +51,12 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
                     execution,
                     input,
                     IntStream.range(0, layout.groupWidth()).boxed().toList());
-            shape = AggregateGroup.Shape.of(layout, keyWidth, monotonic && !execution.isLive());
+            shape = new AggregateGroup.Shape(
+                    layout,
+                    keyWidth,
+                    usages,
+                    monotonic && execution.readsCommittedSnapshot(),
+                    new SpilledValues.SharedStore(execution));
         }
 
         @Override

@@ -1,75 +1,67 @@
 package dev.tidemark.dataflow.sort;
 
-import com.google.common.collect.Iterators;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.SortKey;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts one stream of updates: in memory if it fits one run, and otherwise by merging runs from a temporary file. */
+/** Sorts one stream of updates through a {@link SpillStore}. Updates with equal sort keys keep their order. */
 public final class ExternalSort implements AutoCloseable {
-    /** Memory is taken from the pool in steps of this size, and a smaller sort takes none. */
-    private static final long RESERVATION_STEP_BYTES = 1 << 18;
-
-    private final List<SortKey> order;
-    private final ByteWriter scratch = new ByteWriter(64);
-    private final DataflowLimits limits;
-    private final List<SortEntry> run = new ArrayList<>();
-    private final List<Iterator<SortEntry>> spilledRuns = new ArrayList<>();
-    private @Nullable SpillFile spillFile;
-    private long runBytes;
-    private long reservedBytes;
+    private final SortKey[] order;
+    private final SpillStore store;
+    private final ByteWriter key = new ByteWriter(64);
+    private long updateCount;
 
     public ExternalSort(List<SortKey> order, DataflowLimits limits) {
-        this.order = order;
-        this.limits = limits;
+        this(order, new SpillStore(limits, new Cancellation()));
+    }
+
+    /** Takes ownership of {@code store}, which must be empty. */
+    public ExternalSort(List<SortKey> order, SpillStore store) {
+        this.order = order.toArray(SortKey[]::new);
+        this.store = store;
+    }
+
+    /** Appends the key of {@code value}, such that unsigned byte order is descending order if {@code descending}. */
+    public static void writeKey(ByteWriter writer, @Nullable Object value, boolean descending) {
+        int start = writer.getLength();
+        KeyCodec.writeValue(writer, value);
+        // No encoded value is a prefix of another, so inverting the bytes reverses the order.
+        for (int index = start; descending && index < writer.getLength(); index++) {
+            writer.getArray()[index] ^= (byte) 0xFF;
+        }
     }
 
     /** Returns the sorted updates of {@code input} and those added before. Closing the cursor closes this sort. */
     public UpdateCursor sort(UpdateCursor input) {
         UpdateCursor output = Cursors.defer(input, () -> {
             input.drain(this::add);
-            Collections.sort(run);
-            spilledRuns.add(run.iterator());
-            return Cursors.fromIterator(Iterators.transform(
-                    Iterators.mergeSorted(spilledRuns, Comparator.naturalOrder()), SortEntry::toUpdate));
+            return Cursors.fromIterator(store.findRows(Bytes.EMPTY).iterateUpdates());
         });
         return Cursors.withCloseAction(output, this::close);
     }
 
     public void add(Update update) {
-        SortEntry entry = SortEntry.create(update, order, scratch);
-        run.add(entry);
-        runBytes += entry.estimateBytes();
-        if (runBytes >= limits.sortRunBytes()) {
-            if (spillFile == null) {
-                spillFile = new SpillFile();
-            }
-            Collections.sort(run);
-            spilledRuns.add(spillFile.writeRun(run));
-            run.clear();
-            runBytes = 0;
-        } else if (runBytes >= reservedBytes + RESERVATION_STEP_BYTES) {
-            limits.memoryPool().acquire(runBytes - reservedBytes);
-            reservedBytes = runBytes;
+        key.reset();
+        for (SortKey sortKey : order) {
+            Object value = update.row().get(sortKey.column());
+            // NULL encodes to 0xFE and its inverse to 0x01. Values and their inverses start with a byte between those.
+            writeKey(key, value, value == null ? sortKey.nullsFirst() : sortKey.descending());
         }
+        KeyCodec.writeValue(key, updateCount++);
+        store.add(key, update.row(), update.diff());
     }
 
     /** Frees the memory and the file. */
     @Override
     public void close() {
-        limits.memoryPool().release(reservedBytes);
-        reservedBytes = 0;
-        if (spillFile != null) {
-            spillFile.close();
-        }
+        store.close();
     }
 }

@@ -1,34 +1,27 @@
 package dev.tidemark.dataflow.sort;
 
-import com.google.common.collect.Iterators;
-import com.google.common.hash.Hashing;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 
-/** A temporary file of sorted runs. It is unlinked when it is opened, so it cannot outlive the process. */
+/** A temporary file of blocks. It is unlinked when it is opened, so it cannot outlive the process. Any thread may use it. */
 final class SpillFile implements AutoCloseable {
-    private static final int BLOCK_BYTES = 1 << 15;
     private static final long MAX_FILE_BYTES = 32L << 30;
 
     private final FileChannel channel;
-    private long sizeBytes;
-
-    private record Block(long offset, int length, int checksum) {}
+    private final AtomicLong sizeBytes = new AtomicLong();
 
     SpillFile() {
         try {
             channel = FileChannel.open(
-                    Files.createTempFile("tidemark-sort", null),
+                    Files.createTempFile("tidemark-spill", null),
                     StandardOpenOption.READ,
                     StandardOpenOption.WRITE,
                     StandardOpenOption.DELETE_ON_CLOSE);
@@ -37,68 +30,52 @@ final class SpillFile implements AutoCloseable {
         }
     }
 
-    /** Appends {@code entries}, and returns an iterator that reads them back one block at a time. */
-    Iterator<SortEntry> writeRun(List<SortEntry> entries) {
-        List<Block> blocks = new ArrayList<>();
-        ByteWriter writer = new ByteWriter(2 * BLOCK_BYTES);
-        for (SortEntry entry : entries) {
-            writer.writeBytes(entry.key());
-            writer.writeBytes(entry.row());
-            writer.writeSigned(entry.diff());
-            if (writer.getLength() >= BLOCK_BYTES) {
-                blocks.add(writeBlock(writer));
-            }
-        }
-        blocks.add(writeBlock(writer));
-        return Iterators.concat(Iterators.transform(blocks.iterator(), this::readBlock));
-    }
-
-    private Block writeBlock(ByteWriter writer) {
-        Block block = new Block(sizeBytes, writer.getLength(), computeChecksum(writer.getArray(), writer.getLength()));
-        sizeBytes += block.length();
-        if (sizeBytes > MAX_FILE_BYTES) {
+    /** Appends {@code block}, and returns a function that reads it back. */
+    Supplier<byte[]> writeBlock(byte[] block) {
+        int length = block.length;
+        long offset = sizeBytes.getAndAdd(length);
+        if (offset + length > MAX_FILE_BYTES) {
             throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED, "sort needs more than " + (MAX_FILE_BYTES >> 30) + " GiB of disk");
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a sort, join or aggregate needs more than " + (MAX_FILE_BYTES >> 30) + " GiB of disk");
         }
         try {
-            ByteBuffer buffer = ByteBuffer.wrap(writer.getArray(), 0, block.length());
+            ByteBuffer buffer = ByteBuffer.wrap(block);
             while (buffer.hasRemaining()) {
-                channel.write(buffer);
+                channel.write(buffer, offset + buffer.position());
             }
         } catch (IOException e) {
             throw createFailure(e);
         }
-        writer.reset();
-        return block;
+        int checksum = computeChecksum(block);
+        return () -> readBlock(offset, length, checksum);
     }
 
-    private Iterator<SortEntry> readBlock(Block block) {
-        ByteBuffer buffer = ByteBuffer.allocate(block.length());
+    private byte[] readBlock(long offset, int length, int checksum) {
+        ByteBuffer buffer = ByteBuffer.allocate(length);
         try {
             int readCount = 0;
             while (buffer.hasRemaining() && readCount >= 0) {
-                readCount = channel.read(buffer, block.offset() + buffer.position());
+                readCount = channel.read(buffer, offset + buffer.position());
             }
         } catch (IOException e) {
             throw createFailure(e);
         }
-        if (computeChecksum(buffer.array(), buffer.position()) != block.checksum()) {
-            throw new SqlException(SqlState.DATA_CORRUPTED, "checksum mismatch in the temporary file of a sort");
+        if (buffer.hasRemaining() || computeChecksum(buffer.array()) != checksum) {
+            throw new SqlException(SqlState.DATA_CORRUPTED, "checksum mismatch in the temporary file of a statement");
         }
-        List<SortEntry> entries = new ArrayList<>();
-        ByteReader reader = new ByteReader(buffer.array());
-        while (reader.hasRemaining()) {
-            entries.add(new SortEntry(reader.readBytes(), reader.readBytes(), reader.readSigned()));
-        }
-        return entries.iterator();
+        return buffer.array();
     }
 
-    private static int computeChecksum(byte[] bytes, int length) {
-        return Hashing.crc32c().hashBytes(bytes, 0, length).asInt();
+    private static int computeChecksum(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
     }
 
     private static SqlException createFailure(IOException cause) {
-        return new SqlException(SqlState.INSUFFICIENT_RESOURCES, "cannot use the temporary file of a sort: " + cause);
+        return new SqlException(
+                SqlState.INSUFFICIENT_RESOURCES, "cannot use the temporary file of a statement: " + cause);
     }
 
     @Override

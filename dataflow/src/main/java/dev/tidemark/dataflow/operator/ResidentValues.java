@@ -1,0 +1,118 @@
+package dev.tidemark.dataflow.operator;
+
+import com.google.common.base.Verify;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Jsonb;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Values;
+import dev.tidemark.dataflow.source.RowOrder;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link ValueMultiset} in memory. It moves to the store of its operator when it grows large or memory is scarce. */
+final class ResidentValues implements ValueMultiset {
+    private static final int ENTRY_BYTES = 96;
+    private static final int MIN_PRUNED_SIZE = 64;
+
+    /** Past this size, appending to a store and sorting it is faster than a tree. */
+    private static final int MAX_SIZE = 4096;
+
+    private final NavigableMap<Object, Long> counts = new TreeMap<>(RowOrder::compareRepresentations);
+    private final SpilledValues.SharedStore store;
+    private final long id;
+    private final ValueUsage usage;
+    private final boolean keepsOnlyExtremes;
+    private int pruneThreshold = MIN_PRUNED_SIZE;
+    private boolean pruned;
+    private long distinctCount;
+
+    /** If {@code insertOnly}, all retractions must be added before any insertion. */
+    ResidentValues(SpilledValues.SharedStore store, ValueUsage usage, boolean insertOnly) {
+        this.store = store;
+        this.id = store.allocateId();
+        this.usage = usage;
+        this.keepsOnlyExtremes = insertOnly && !usage.needsAllValues();
+    }
+
+    @Override
+    public ValueMultiset add(Object value, long diff, Execution memory) {
+        changeCount(value, diff, memory);
+        // The result of a collection is as large as its values, so they must count toward the memory limit.
+        boolean maySpill = !keepsOnlyExtremes && !usage.needsCollection() && counts.size() > 1;
+        if (!maySpill || (counts.size() <= MAX_SIZE && !memory.shouldSpill())) {
+            return this;
+        }
+        SpilledValues spilled = new SpilledValues(store, id, usage);
+        forEach((residentValue, count) -> {
+            memory.reserve(-estimateBytes(residentValue));
+            spilled.add(residentValue, count, memory);
+        });
+        return spilled;
+    }
+
+    private void changeCount(Object value, long diff, Execution memory) {
+        Verify.verify(diff > 0 || !pruned, "retraction after values were discarded");
+        int previousSize = counts.size();
+        counts.merge(value, diff, (left, right) -> left + right == 0 ? null : left + right);
+        int sizeChange = counts.size() - previousSize;
+        if (sizeChange == 0) {
+            return;
+        }
+        memory.reserve(sizeChange * estimateBytes(value));
+        if (!keepsOnlyExtremes) {
+            distinctCount += hasEqualNeighbor(value) ? 0 : sizeChange;
+        } else if (counts.size() > pruneThreshold) {
+            discardInnerValues(memory);
+        }
+    }
+
+    @Override
+    public @Nullable Object findExtreme(boolean greatest) {
+        for (Map.Entry<Object, Long> entry : (greatest ? counts.reversed() : counts).entrySet()) {
+            if (entry.getValue() > 0) {
+                return entry.getKey();
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public long getDistinctCount() {
+        return distinctCount;
+    }
+
+    @Override
+    public void forEach(ObjLongConsumer<Object> consumer) {
+        counts.forEach(consumer::accept);
+    }
+
+    private boolean hasEqualNeighbor(Object value) {
+        return !(value instanceof Long || value instanceof String)
+                && (Values.compare(value, counts.lowerKey(value)) == 0
+                        || Values.compare(value, counts.higherKey(value)) == 0);
+    }
+
+    private void discardInnerValues(Execution memory) {
+        Object least = findExtreme(false);
+        Object greatest = findExtreme(true);
+        pruned |= counts.entrySet().removeIf(entry -> {
+            boolean inner = entry.getValue() > 0 && entry.getKey() != least && entry.getKey() != greatest;
+            memory.reserve(inner ? -estimateBytes(entry.getKey()) : 0);
+            return inner;
+        });
+        pruneThreshold = MIN_PRUNED_SIZE + 2 * counts.size();
+    }
+
+    private static long estimateBytes(Object value) {
+        return switch (value) {
+            case String text -> ENTRY_BYTES + text.length();
+            case Jsonb jsonb -> ENTRY_BYTES + 3L * jsonb.getText().length();
+            case Bytes bytes -> ENTRY_BYTES + bytes.getLength();
+            case Row row -> Execution.estimateBytes(row);
+            default -> ENTRY_BYTES;
+        };
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tidemark.dataflow.sort;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable sequence of sorted entries, in blocks that are all in memory or all in a file. */
+record SortedRun(List<Block> blocks, long sizeBytes, boolean inMemory) {
+    private static final int BLOCK_BYTES = 1 << 14;
+    private static final int MAX_INDEXED_KEY_BYTES = 256;
+
+    /** {@code firstKey} is a prefix of the key of the block's first entry. */
+    record Block(Bytes firstKey, Supplier<byte[]> loader) {}
+
+    /** Returns the index of a block such that all entries of the earlier blocks sort before {@code prefix}. */
+    int findBlock(byte[] prefix) {
+        int lowIndex = 0;
+        int highIndex = blocks.size() - 1;
+        while (lowIndex < highIndex) {
+            int middleIndex = (lowIndex + highIndex + 1) >>> 1;
+            byte[] firstKey = blocks.get(middleIndex).firstKey().getArray();
+            int length = Math.min(firstKey.length, prefix.length);
+            if (Arrays.compareUnsigned(firstKey, 0, length, prefix, 0, length) < 0) {
+                lowIndex = middleIndex;
+            } else {
+                highIndex = middleIndex - 1;
+            }
+        }
+        return lowIndex;
+    }
+
+    /** Collects entries that arrive in order. */
+    static final class Builder {
+        private final @Nullable SpillFile file;
+        private final List<Block> blocks = new ArrayList<>();
+        private final ByteWriter writer = new ByteWriter(64);
+        private Bytes firstKey = Bytes.EMPTY;
+        private long sizeBytes;
+
+        /** The run stays in memory if {@code file} is null. */
+        Builder(@Nullable SpillFile file) {
+            this.file = file;
+        }
+
+        void append(EncodedEntry entry) {
+            if (writer.getLength() == 0) {
+                firstKey = Bytes.wrap(entry.copyKey(MAX_INDEXED_KEY_BYTES));
+            }
+            entry.writeTo(writer);
+            if (writer.getLength() >= BLOCK_BYTES) {
+                finishBlock();
+            }
+        }
+
+        SortedRun build() {
+            if (writer.getLength() > 0) {
+                finishBlock();
+            }
+            return new SortedRun(blocks, sizeBytes, file == null);
+        }
+
+        private void finishBlock() {
+            byte[] block = writer.toByteArray();
+            blocks.add(new Block(firstKey, file == null ? () -> block : file.writeBlock(block)));
+            sizeBytes += block.length;
+            writer.reset();
+        }
+    }
+}
