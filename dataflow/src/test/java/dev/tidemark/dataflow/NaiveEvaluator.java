@@ -141,7 +141,7 @@ final class NaiveEvaluator {
                     row -> (Long) row.get(key.column()),
                     key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
         }
-        long offset = (Long) evaluateExpression(topK.offset(), Row.EMPTY);
+        long offset = topK.offset() == null ? 0 : (Long) evaluateExpression(topK.offset(), Row.EMPTY);
         long limit = evaluateExpression(topK.limit(), Row.EMPTY) instanceof Long value ? value : Long.MAX_VALUE;
         return evaluate(topK.input()).stream()
                 .sorted(order)

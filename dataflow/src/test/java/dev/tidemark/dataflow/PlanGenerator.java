@@ -12,6 +12,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
@@ -145,7 +146,14 @@ public final class PlanGenerator {
         int tableId = choose(TABLE_IDS);
         int column = random.nextInt(3);
         Expression predicate = random.nextBoolean() ? Expressions.TRUE : generatePredicate(4);
-        return switch (random.nextInt(5)) {
+        return switch (random.nextInt(6)) {
+            case 2 ->
+                Optimizer.replan(
+                        new Plan.Filter(
+                                TestPlans.createScan(tableId),
+                                new Expression.And(List.of(
+                                        predicate, generateKeyPredicate(0, () -> createConstant(generateValue()))))),
+                        TestPlans.CATALOG);
             case 0 ->
                 TestPlans.createEqualityScan(
                         tableId, column, generateList(1 + random.nextInt(3), this::generateValue), predicate);
@@ -168,6 +176,31 @@ public final class PlanGenerator {
         };
     }
 
+    /** Returns a predicate that an index may serve, over the table whose columns start at {@code offset}. */
+    private Expression generateKeyPredicate(int offset, Supplier<Expression> values) {
+        List<Integer> key = choose(List.of(List.of(0, 1), List.of(1, 0), List.of(2, 3), List.of(2, 0)));
+        Expression first = createColumn(offset + key.getFirst());
+        Expression second = createColumn(offset + key.getLast());
+        Expression value = values.get();
+        List<ComparisonOperator> operators = choose(List.of(
+                List.of(ComparisonOperator.LESS, ComparisonOperator.LESS_OR_EQUAL),
+                List.of(ComparisonOperator.GREATER, ComparisonOperator.GREATER_OR_EQUAL)));
+        Expression bound = new Expression.Comparison(operators.getLast(), first, value);
+        Expression strictBound = new Expression.Comparison(operators.getFirst(), first, value);
+        Expression secondBound = new Expression.Comparison(choose(operators), second, values.get());
+        Expression equality = new Expression.Comparison(
+                choose(List.of(ComparisonOperator.EQUAL, ComparisonOperator.NOT_DISTINCT)), first, value);
+        return choose(List.of(
+                new Expression.IsNull(first),
+                new Expression.And(List.of(equality, secondBound)),
+                new Expression.And(List.of(bound, new Expression.Or(List.of(strictBound, secondBound)))),
+                new Expression.Or(List.of(strictBound, new Expression.And(List.of(equality, secondBound)))),
+                new Expression.Or(
+                        List.of(equality, new Expression.Comparison(ComparisonOperator.EQUAL, first, values.get()))),
+                new Expression.And(List.of(
+                        strictBound, new Expression.Comparison(ComparisonOperator.LESS, first, values.get())))));
+    }
+
     private Plan generateProjection(Plan input, int width) {
         return new Plan.Project(
                 input,
@@ -180,8 +213,12 @@ public final class PlanGenerator {
         List<Plan.JoinKey> keys = generateList(
                 choose(List.of(0, 1, 1, 1, 1, 2, 2)),
                 () -> new Plan.JoinKey(random.nextInt(leftWidth), random.nextInt(rightWidth), random.nextInt(5) == 0));
-        return new Plan.Join(
-                kind, left, right, keys, random.nextInt(3) == 0 ? generatePredicate(leftWidth + rightWidth) : null);
+        Expression residual = random.nextInt(3) == 0 ? generatePredicate(leftWidth + rightWidth) : null;
+        if (right instanceof Plan.Scan && random.nextInt(3) == 0) {
+            Expression correlated = generateKeyPredicate(leftWidth, () -> generateExpression(leftWidth));
+            residual = residual == null ? correlated : new Expression.And(List.of(residual, correlated));
+        }
+        return new Plan.Join(kind, left, right, keys, residual);
     }
 
     private Plan generateAggregate(Plan input, int width) {
@@ -213,7 +250,7 @@ public final class PlanGenerator {
                         : RowOrder.appendColumns(
                                 order, IntStream.range(0, width).boxed().toList()),
                 createConstant(generateValue()),
-                createConstant((long) random.nextInt(2)));
+                random.nextBoolean() ? null : createConstant((long) random.nextInt(2)));
     }
 
     private Expression generateExpression(int width) {

@@ -6,6 +6,7 @@ import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Row;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,12 @@ public final class KeyCodec {
     /** Returns an exclusive upper bound of the keys whose leading columns encode to {@code prefix}. */
     public static Bytes getPrefixEnd(Bytes prefix) {
         return prefix.append(ABOVE_ALL_VALUES);
+    }
+
+    /** Returns the bytes that the key of every text that starts with {@code prefix} starts with. {@link #getPrefixEnd} applies to them, because UTF-8 has no byte 0xFF. */
+    public static Bytes encodeTextPrefix(String prefix) {
+        byte[] terminated = encode(prefix).getArray();
+        return Bytes.wrap(Arrays.copyOf(terminated, terminated.length - 1));
     }
 
     public static void writeValue(ByteWriter writer, @Nullable Object value) {

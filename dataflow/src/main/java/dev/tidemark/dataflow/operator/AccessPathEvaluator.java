@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -11,12 +12,9 @@ import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.AccessPath;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an {@link AccessPath} into the {@link KeyCondition} for a statement's parameters. Any thread may use it. */
@@ -26,23 +24,26 @@ final class AccessPathEvaluator {
 
     private final AccessPath path;
 
-    /** The candidate arrays of an equality; or the prefix, the lower bound and the upper bound of a range. */
+    /** The candidate arrays of an equality, or the prefix of a range. */
     private final Evaluator[] operands;
+
+    private final Evaluator[] lowerValues;
+    private final Evaluator[] upperValues;
+    private final @Nullable Evaluator textPrefix;
 
     AccessPathEvaluator(AccessPath path) {
         this.path = path;
+        AccessPath.Range range =
+                path instanceof AccessPath.Range value ? value : new AccessPath.Range(List.of(), List.of(), null, null);
         this.operands = ExpressionCompiler.compileAll(
-                switch (path) {
-                    case AccessPath.Full _ -> List.of();
-                    case AccessPath.Equal equal -> equal.candidates();
-                    case AccessPath.Range range ->
-                        Stream.concat(
-                                        range.prefix().stream(),
-                                        Stream.of(range.lower(), range.upper())
-                                                .filter(Objects::nonNull)
-                                                .map(AccessPath.Bound::value))
-                                .toList();
-                });
+                path instanceof AccessPath.Equal equal ? equal.candidates() : range.prefix());
+        this.lowerValues = compileBound(range.lower());
+        this.upperValues = compileBound(range.upper());
+        this.textPrefix = range.textPrefix() == null ? null : ExpressionCompiler.compile(range.textPrefix());
+    }
+
+    private static Evaluator[] compileBound(AccessPath.@Nullable Bound bound) {
+        return ExpressionCompiler.compileAll(bound == null ? List.of() : bound.listValues());
     }
 
     /** Returns whether {@code condition} is known to select no row. */
@@ -51,20 +52,6 @@ final class AccessPathEvaluator {
             case KeyCondition.All _ -> false;
             case KeyCondition.Equal equal -> equal.keys().isEmpty();
             case KeyCondition.Range range -> range.lower().compareTo(range.upper()) >= 0;
-        };
-    }
-
-    static List<Integer> getColumns(AccessPath path) {
-        return path instanceof AccessPath.Range range ? range.columns() : getEqualityColumns(path);
-    }
-
-    /** Returns the columns that the path restricts to lists of values. */
-    static List<Integer> getEqualityColumns(AccessPath path) {
-        return switch (path) {
-            case AccessPath.Full _ -> List.of();
-            case AccessPath.Equal equal -> equal.columns();
-            case AccessPath.Range range ->
-                range.columns().subList(0, range.prefix().size());
         };
     }
 
@@ -85,21 +72,26 @@ final class AccessPathEvaluator {
     }
 
     KeyCondition evaluate(StatementContext context) {
+        return evaluate(Row.EMPTY, context);
+    }
+
+    /** {@code row} is the left row of a join, if the path is correlated with it. */
+    KeyCondition evaluate(Row row, StatementContext context) {
         return switch (path) {
             case AccessPath.Full _ -> KeyCondition.ALL;
-            case AccessPath.Equal equal -> evaluateEquality(equal.columns(), context);
-            case AccessPath.Range range -> evaluateRange(range, context);
+            case AccessPath.Equal equal -> evaluateEquality(equal.columns(), row, context);
+            case AccessPath.Range range -> evaluateRange(range, row, context);
         };
     }
 
     /** Returns the keys of the values that the equality column at {@code position} may have. */
-    List<Bytes> evaluateCandidates(int position, StatementContext context) {
-        Object value = operands[position].evaluate(Row.EMPTY, context);
-        if (value == null) {
-            return List.of();
-        }
+    List<Bytes> evaluateCandidates(int position, Row row, StatementContext context) {
+        Object value = operands[position].evaluate(row, context);
         if (path instanceof AccessPath.Range) {
             return List.of(KeyCodec.encode(value));
+        }
+        if (value == null) {
+            return List.of();
         }
         @Nullable Object[] elements = ((Row) value).getValues();
         List<Bytes> keys = new ArrayList<>(elements.length);
@@ -111,15 +103,15 @@ final class AccessPathEvaluator {
         return keys;
     }
 
-    private KeyCondition evaluateEquality(List<Integer> columns, StatementContext context) {
-        List<Bytes> first = evaluateCandidates(0, context);
+    private KeyCondition evaluateEquality(List<Integer> columns, Row row, StatementContext context) {
+        List<Bytes> first = evaluateCandidates(0, row, context);
         if (operands.length == 1) {
             return new KeyCondition.Equal(columns, first.size() == 1 ? Set.of(first.getFirst()) : new HashSet<>(first));
         }
         List<List<Bytes>> lists = new ArrayList<>(List.of(first));
         long combinationCount = first.size();
         while (lists.size() < operands.length) {
-            List<Bytes> candidates = evaluateCandidates(lists.size(), context);
+            List<Bytes> candidates = evaluateCandidates(lists.size(), row, context);
             combinationCount *= candidates.size();
             if (combinationCount > MAX_KEY_COMBINATIONS && candidates.size() > 1) {
                 break;
@@ -131,25 +123,34 @@ final class AccessPathEvaluator {
         return new KeyCondition.Equal(List.copyOf(columns.subList(0, lists.size())), keys);
     }
 
-    private KeyCondition evaluateRange(AccessPath.Range range, StatementContext context) {
-        @Nullable Object[] values = ExpressionCompiler.evaluateAll(operands, Row.EMPTY, context);
-        if (Arrays.asList(values).contains(null)) {
+    private KeyCondition evaluateRange(AccessPath.Range range, Row row, StatementContext context) {
+        Bytes prefix = KeyCodec.encodeRow(Row.of(ExpressionCompiler.evaluateAll(operands, row, context)));
+        Row lowerRow = Row.of(ExpressionCompiler.evaluateAll(lowerValues, row, context));
+        Row upperRow = Row.of(ExpressionCompiler.evaluateAll(upperValues, row, context));
+        String text = textPrefix == null ? "" : (String) textPrefix.evaluate(row, context);
+        if (text == null || startsWithNull(lowerRow) || startsWithNull(upperRow)) {
             return new KeyCondition.Range(range.columns(), Bytes.EMPTY, Bytes.EMPTY);
         }
-        int prefixLength = range.prefix().size();
-        Bytes prefix = KeyCodec.encodeRow(Row.of(values).slice(0, prefixLength));
-        Bytes lower = prefix;
-        Bytes upper = KeyCodec.getPrefixEnd(prefix);
+        if (range.lower() == null && range.upper() == null && text.isEmpty()) {
+            return operands.length == 0
+                    ? KeyCondition.ALL
+                    : new KeyCondition.Equal(List.copyOf(range.getEqualityColumns()), Set.of(prefix));
+        }
+        Bytes lower = text.isEmpty() ? prefix : concatenate(List.of(prefix, KeyCodec.encodeTextPrefix(text)));
+        Bytes upper = text.isEmpty() ? appendValue(prefix, null) : KeyCodec.getPrefixEnd(lower);
         if (range.lower() != null) {
-            Bytes key = appendValue(prefix, values[prefixLength]);
-            lower = range.lower().inclusive() ? key : KeyCodec.getPrefixEnd(key);
-            upper = appendValue(prefix, null);
+            Bytes key = concatenate(List.of(prefix, KeyCodec.encodeRow(lowerRow)));
+            lower = Comparators.max(lower, range.lower().includesEndpoint() ? key : KeyCodec.getPrefixEnd(key));
         }
         if (range.upper() != null) {
-            Bytes key = appendValue(prefix, values[values.length - 1]);
-            upper = range.upper().inclusive() ? KeyCodec.getPrefixEnd(key) : key;
+            Bytes key = concatenate(List.of(prefix, KeyCodec.encodeRow(upperRow)));
+            upper = Comparators.min(upper, range.upper().includesEndpoint() ? KeyCodec.getPrefixEnd(key) : key);
         }
         return new KeyCondition.Range(range.columns(), lower, upper);
+    }
+
+    private static boolean startsWithNull(Row boundValues) {
+        return boundValues.getWidth() > 0 && boundValues.get(0) == null;
     }
 
     static Bytes appendValue(Bytes prefix, @Nullable Object value) {

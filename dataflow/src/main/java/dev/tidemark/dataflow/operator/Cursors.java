@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ public final class Cursors {
     public static final int BATCH_SIZE = 2048;
 
     public static final UpdateCursor EMPTY = create(() -> null, () -> {});
+
+    private static final int READ_AHEAD_CURSOR_COUNT = 32;
 
     private Cursors() {}
 
@@ -125,6 +128,20 @@ public final class Cursors {
                 onClose.run();
             }
         };
+    }
+
+    /** Concatenates the cursors that {@code opener} returns for {@code sources}, and keeps a bounded number open ahead. */
+    static <T> UpdateCursor openAll(Iterable<T> sources, Function<T, UpdateCursor> opener) {
+        Iterator<T> unopened = sources.iterator();
+        Deque<UpdateCursor> opened = new ArrayDeque<>();
+        return flatten(
+                () -> {
+                    while (opened.size() < READ_AHEAD_CURSOR_COUNT && unopened.hasNext()) {
+                        opened.add(opener.apply(unopened.next()));
+                    }
+                    return opened.poll();
+                },
+                () -> opened.forEach(UpdateCursor::close));
     }
 
     public static UpdateCursor concatenate(List<UpdateCursor> cursors) {

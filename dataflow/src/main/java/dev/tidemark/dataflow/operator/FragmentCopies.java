@@ -35,7 +35,7 @@ final class FragmentCopies {
         this.fragment = fragment;
         this.access = new TableAccess(fragment.table(), scan.access(), null, keyColumns);
         List<Integer> prefix = keyColumns.isEmpty()
-                ? AccessPathEvaluator.getColumns(scan.access())
+                ? scan.access().getColumns()
                 : TableAccess.findIndexPrefix(fragment.table(), scan.access(), keyColumns);
         List<TableDefinition.Index> copies = fragment.table().indexes();
         this.copy = copies.stream()

@@ -4,13 +4,9 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.UpdateCursor;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +23,6 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
 
     /** Groups with more rows than this on average, beyond the limit, are large. */
     private static final int MAX_SMALL_GROUP_ROW_COUNT = 100;
-
-    /** The number of groups whose reads are open at the same time. */
-    private static final int READ_AHEAD_GROUP_COUNT = 32;
 
     @Override
     public Operator start(Execution execution) {
@@ -83,7 +76,7 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
             if (execution.isLive()) {
                 groupReaders.addAll(readers);
             }
-            return openAll(readers, reader -> reader.load(null, timestamp));
+            return Cursors.openAll(readers, reader -> reader.load(null, timestamp));
         }
 
         private UpdateCursor loadWholeGroups(@Nullable List<Row> keys, long timestamp) {
@@ -99,20 +92,7 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
             if (wholeGroupReader != null) {
                 readers.add(wholeGroupReader);
             }
-            return openAll(readers, reader -> reader.advance(afterTimestamp, timestamp));
-        }
-
-        private UpdateCursor openAll(List<Operator> readers, Function<Operator, UpdateCursor> opener) {
-            Iterator<Operator> unopened = readers.iterator();
-            Deque<UpdateCursor> opened = new ArrayDeque<>();
-            return Cursors.flatten(
-                    () -> {
-                        while (opened.size() < READ_AHEAD_GROUP_COUNT && unopened.hasNext()) {
-                            opened.add(opener.apply(unopened.next()));
-                        }
-                        return opened.poll();
-                    },
-                    () -> opened.forEach(UpdateCursor::close));
+            return Cursors.openAll(readers, reader -> reader.advance(afterTimestamp, timestamp));
         }
     }
 }

@@ -16,8 +16,19 @@ import org.jspecify.annotations.Nullable;
  * @param indexed whether a look-up costs only what it returns, so that look-ups can replace state
  * @param resumable whether the input's changes can be computed without loading it
  * @param streaming whether loading all rows yields the first without computing the others
+ * @param correlatedNode the same input, for loading at least the rows that can match some rows of the other input
  */
-record JoinInput(Node node, List<Integer> keyPositions, boolean indexed, boolean resumable, boolean streaming) {
+record JoinInput(
+        Node node,
+        List<Integer> keyPositions,
+        boolean indexed,
+        boolean resumable,
+        boolean streaming,
+        @Nullable Node correlatedNode) {
+    JoinInput withCorrelatedNode(Node newNode) {
+        return new JoinInput(node, keyPositions, indexed, resumable, streaming, newNode);
+    }
+
     /**
      * Returns, at {@code timestamp}, at least the rows that can match {@code probes}, which are rows of the join input
      * with {@code probeKeys}. It keeps no state after the cursor is closed.

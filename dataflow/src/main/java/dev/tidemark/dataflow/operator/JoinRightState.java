@@ -7,6 +7,7 @@ import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -24,6 +25,7 @@ final class JoinRightState {
 
     private enum Strategy {
         LOAD_KEYS,
+        LOAD_CORRELATED,
         LOAD_ALL,
         LOOK_UP
     }
@@ -61,9 +63,12 @@ final class JoinRightState {
         this.input = input;
         this.matcher = matcher;
         this.execution = execution;
-        strategy = input.keyPositions().isEmpty() ? Strategy.LOAD_ALL : Strategy.LOAD_KEYS;
+        strategy = input.correlatedNode() != null
+                ? Strategy.LOAD_CORRELATED
+                : input.keyPositions().isEmpty() ? Strategy.LOAD_ALL : Strategy.LOAD_KEYS;
         operatorExecution = execution.createChild(execution.isLive());
-        operator = input.node().start(operatorExecution);
+        operator =
+                Objects.requireNonNullElse(input.correlatedNode(), input.node()).start(operatorExecution);
         index = matcher.createRightIndex(operatorExecution);
     }
 
@@ -74,6 +79,7 @@ final class JoinRightState {
         }
         return switch (strategy) {
             case LOAD_ALL -> requestAllRows(timestamp);
+            case LOAD_CORRELATED -> new Request(operator.load(leftRows, timestamp), index, false);
             case LOOK_UP -> lookUpRows(leftRows, matcher.getLeftKeys(), timestamp);
             case LOAD_KEYS -> {
                 List<Row> keys = input.collectNewKeys(leftRows, matcher.getLeftKeys(), loadedKeys);
@@ -111,7 +117,10 @@ final class JoinRightState {
     }
 
     UpdateCursor openChanges(long afterTimestamp, long timestamp) {
-        boolean tracksRows = strategy == Strategy.LOOK_UP || loadedAll || !loadedKeys.isEmpty();
+        boolean tracksRows = strategy == Strategy.LOOK_UP
+                || strategy == Strategy.LOAD_CORRELATED
+                || loadedAll
+                || !loadedKeys.isEmpty();
         return tracksRows ? operator.advance(afterTimestamp, timestamp) : Cursors.EMPTY;
     }
 

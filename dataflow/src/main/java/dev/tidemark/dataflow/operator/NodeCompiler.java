@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.optimizer.CorrelatedAccess;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.Plan;
@@ -129,13 +130,25 @@ public final class NodeCompiler {
 
     /** Compiles everything of {@code join} but its left input. */
     UnaryOperator<Node> compileJoinOver(Plan.Join join, boolean constant) {
-        JoinMatcher matcher = new JoinMatcher(join);
+        CorrelatedAccess correlated = CorrelatedAccess.find(join, catalog);
+        JoinMatcher matcher = new JoinMatcher(correlated == null ? join : correlated.join());
         Supplier<JoinInput> leftLookup = Suppliers.memoize(
                 () -> compileJoinInput(join.left(), PlanAnalysis.listKeyColumns(join, true), constant));
-        JoinInput right = compileJoinInput(join.right(), PlanAnalysis.listKeyColumns(join, false), constant);
-        boolean opensRightEarly = right.keyPositions().isEmpty() && PlanAnalysis.isSelective(join.right());
+        JoinInput byKeys = compileJoinInput(join.right(), PlanAnalysis.listKeyColumns(join, false), constant);
+        JoinInput right = correlated == null ? byKeys : byKeys.withCorrelatedNode(compileCorrelatedInput(correlated));
+        boolean opensRightEarly =
+                correlated == null && right.keyPositions().isEmpty() && PlanAnalysis.isSelective(join.right());
         boolean rightConstant = PlanAnalysis.isConstant(join.right());
         return left -> new JoinNode(matcher, left, leftLookup, right, opensRightEarly, rightConstant);
+    }
+
+    private Node compileCorrelatedInput(CorrelatedAccess correlated) {
+        LinearPlan rows = LinearPlan.collapse(correlated.join().right());
+        Plan.Scan scan = (Plan.Scan) rows.getFilteredSource();
+        return new ProjectNode(
+                compileScan(scan, List.of(), access -> new CorrelatedScanNode(access, correlated)),
+                rows.outputs(),
+                scan.types().size());
     }
 
     private JoinInput compileJoinInput(Plan plan, List<Integer> joinColumns, boolean constant) {
@@ -149,7 +162,8 @@ public final class NodeCompiler {
                 keyColumns.stream().map(joinColumns::indexOf).toList(),
                 indexed,
                 indexed && analysis.isResumable(plan),
-                analysis.isStreaming(plan));
+                analysis.isStreaming(plan),
+                null);
     }
 
     private Node compileAggregate(Plan.Aggregate aggregate, List<Integer> keyColumns, Supplier<Node> compiledInput) {

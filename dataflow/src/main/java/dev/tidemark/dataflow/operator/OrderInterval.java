@@ -15,7 +15,6 @@ import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,45 +67,81 @@ record OrderInterval(
         return new Expression.Case(conditions, results, Expressions.FALSE);
     }
 
-    /** Bounds {@code condition} by the leading sort column of {@code bound}, if an index continues with that column. */
+    /** Bounds {@code condition} by as many leading sort columns of {@code bound} as an index continues with. */
     private KeyCondition narrowCondition(KeyCondition condition, Row bound) {
-        SortKey key = order.getFirst();
-        Object value = bound.get(key.column());
-        // An index has NULL last, so the rows up to an ascending bound are not contiguous if NULL sorts first.
-        boolean contiguous = key.descending()
-                || !key.nullsFirst()
-                || table.columns().get(key.column()).notNull();
-        KeyCondition.Range range = value == null || !contiguous ? null : extendToSortColumn(condition, key.column());
+        KeyCondition.Range range = toRange(condition);
         if (range == null) {
             return condition;
         }
-        Bytes boundKey = KeyCodec.encodeColumns(bound, range.columns());
-        return key.descending()
-                ? new KeyCondition.Range(range.columns(), Comparators.max(range.lower(), boundKey), range.upper())
+        int fixedCount = 0;
+        while (fixedCount < range.columns().size()
+                && isFixed(range, range.columns().subList(0, fixedCount + 1), bound)) {
+            fixedCount++;
+        }
+        List<Integer> fixedColumns = range.columns().subList(0, fixedCount);
+        List<SortKey> varyingOrder = order.stream()
+                .filter(key -> !fixedColumns.contains(key.column()))
+                .toList();
+        List<Integer> boundColumns = fixedColumns;
+        for (List<Integer> index : table.listKeyOrders()) {
+            if (Collections.indexOfSubList(index, range.columns()) == 0) {
+                int length =
+                        fixedCount + countOrderedColumns(index.subList(fixedCount, index.size()), varyingOrder, bound);
+                boundColumns = length > boundColumns.size() ? index.subList(0, length) : boundColumns;
+            }
+        }
+        if (boundColumns.size() == fixedCount) {
+            return condition;
+        }
+        List<Integer> columns =
+                List.copyOf(boundColumns.size() > range.columns().size() ? boundColumns : range.columns());
+        Bytes boundKey = KeyCodec.encodeColumns(bound, boundColumns);
+        return varyingOrder.getFirst().descending()
+                ? new KeyCondition.Range(columns, Comparators.max(range.lower(), boundKey), range.upper())
                 : new KeyCondition.Range(
-                        range.columns(),
-                        range.lower(),
-                        Comparators.min(range.upper(), KeyCodec.getPrefixEnd(boundKey)));
+                        columns, range.lower(), Comparators.min(range.upper(), KeyCodec.getPrefixEnd(boundKey)));
     }
 
-    /** Returns {@code condition} as an index range in which only the last column, {@code sortColumn}, varies. */
-    private KeyCondition.@Nullable Range extendToSortColumn(KeyCondition condition, int sortColumn) {
+    /** Returns null if {@code condition} has several keys. */
+    private static KeyCondition.@Nullable Range toRange(KeyCondition condition) {
         return switch (condition) {
-            case KeyCondition.All _ -> createPrefixRange(List.of(), Bytes.EMPTY, sortColumn);
+            case KeyCondition.All _ -> createPrefixRange(List.of(), Bytes.EMPTY);
             case KeyCondition.Equal equal ->
                 equal.keys().size() == 1
                         ? createPrefixRange(
-                                equal.columns(), equal.keys().iterator().next(), sortColumn)
+                                equal.columns(), equal.keys().iterator().next())
                         : null;
-            case KeyCondition.Range range -> range.columns().getLast() == sortColumn ? range : null;
+            case KeyCondition.Range range -> range;
         };
     }
 
-    private KeyCondition.@Nullable Range createPrefixRange(List<Integer> prefixColumns, Bytes prefix, int sortColumn) {
-        List<Integer> columns =
-                Stream.concat(prefixColumns.stream(), Stream.of(sortColumn)).toList();
-        return TableAccess.listIndexes(table).anyMatch(index -> Collections.indexOfSubList(index, columns) == 0)
-                ? new KeyCondition.Range(columns, prefix, KeyCodec.getPrefixEnd(prefix))
-                : null;
+    private static KeyCondition.Range createPrefixRange(List<Integer> columns, Bytes prefix) {
+        return new KeyCondition.Range(columns, prefix, KeyCodec.getPrefixEnd(prefix));
+    }
+
+    /** Returns whether all rows of {@code range} have the values of {@code row} in {@code columns}. */
+    private static boolean isFixed(KeyCondition.Range range, List<Integer> columns, Row row) {
+        Bytes prefix = KeyCodec.encodeColumns(row, columns);
+        return range.lower().startsWith(prefix) && range.upper().startsWith(prefix);
+    }
+
+    /** Counts the leading {@code indexColumns} by which all rows up to {@code bound} in {@code keys} lie on one side of it. */
+    private int countOrderedColumns(List<Integer> indexColumns, List<SortKey> keys, Row bound) {
+        int count = 0;
+        while (count < Math.min(indexColumns.size(), keys.size())) {
+            SortKey key = keys.get(count);
+            // An index has NULL last.
+            boolean contiguous = key.nullsFirst() == key.descending()
+                    || (key.descending()
+                            ? bound.get(key.column()) != null
+                            : table.columns().get(key.column()).notNull());
+            if (key.column() != indexColumns.get(count)
+                    || key.descending() != keys.getFirst().descending()
+                    || !contiguous) {
+                break;
+            }
+            count++;
+        }
+        return count;
     }
 }

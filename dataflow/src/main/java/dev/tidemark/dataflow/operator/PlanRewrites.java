@@ -63,14 +63,32 @@ public final class PlanRewrites {
                 .map(key -> new SortKey(toSource.apply(key.column()), key.descending(), key.nullsFirst()))
                 .toList();
         if (topK.input() instanceof Plan.Scan
-                || !(input.source() instanceof Plan.Scan)
                 || groupColumns.contains(-1)
                 || order.stream().anyMatch(key -> key.column() < 0)) {
             return null;
         }
+        if (!(input.source() instanceof Plan.Scan)) {
+            return pushTopKIntoUnion(topK, input, order);
+        }
         return new Plan.Project(
                 new Plan.TopK(input.getFilteredSource(), groupColumns, order, topK.limit(), topK.offset()),
                 input.outputs());
+    }
+
+    /** The first rows of a union of scans, such as those of an OR, are among the first rows of each scan. */
+    private static @Nullable Plan pushTopKIntoUnion(Plan.TopK topK, LinearPlan input, List<SortKey> sourceOrder) {
+        if (!(input.source() instanceof Plan.Union union)
+                || !input.conjuncts().isEmpty()
+                || !topK.groupColumns().isEmpty()
+                || topK.offset() != null
+                || sourceOrder.isEmpty()
+                || !union.inputs().stream()
+                        .allMatch(branch -> LinearPlan.collapse(branch).source() instanceof Plan.Scan)) {
+            return null;
+        }
+        Plan firstRows =
+                Plans.mapInputs(union, branch -> new Plan.TopK(branch, List.of(), sourceOrder, topK.limit(), null));
+        return Plans.mapInputs(topK, _ -> new Plan.Project(firstRows, input.outputs()));
     }
 
     /**

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,7 @@ final class TableAccess {
     TableAccess(TableDefinition table, AccessPath path, @Nullable Expression filter, List<Integer> keyColumns) {
         this.table = table;
         this.access = new AccessPathEvaluator(path);
-        this.equalityColumns = AccessPathEvaluator.getEqualityColumns(path);
+        this.equalityColumns = path.getEqualityColumns();
         this.filter = filter;
         this.guards = table.kind() != TableKind.BASE
                 ? List.of()
@@ -55,22 +54,17 @@ final class TableAccess {
         return path instanceof AccessPath.Equal equal && equal.columns().equals(table.primaryKey());
     }
 
-    /** Returns the columns of the primary key and of each index. */
-    static Stream<List<Integer>> listIndexes(TableDefinition table) {
-        return table.listKeys().stream();
-    }
-
     /**
      * Returns the best index prefix that has one of {@code candidates} that {@code path} does not fix: the complete
      * primary key, or else the longest. It is empty if there is none.
      */
     static List<Integer> findIndexPrefix(TableDefinition table, AccessPath path, List<Integer> candidates) {
-        return table.findKeyPrefix(AccessPathEvaluator.getEqualityColumns(path), candidates);
+        return table.findKeyPrefix(path.getEqualityColumns(), candidates);
     }
 
     /** Returns whether an index starts with {@code groupColumns}, in any order, and continues with {@code sortColumn}. */
     static boolean hasIndexForGroups(TableDefinition table, List<Integer> groupColumns, int sortColumn) {
-        return listIndexes(table)
+        return table.listKeyOrders().stream()
                 .anyMatch(index -> index.indexOf(sortColumn) == groupColumns.size()
                         && groupColumns.containsAll(index.subList(0, groupColumns.size())));
     }
@@ -103,7 +97,7 @@ final class TableAccess {
             values.add(
                     keyColumns.contains(column)
                             ? List.of()
-                            : access.evaluateCandidates(equalityColumns.indexOf(column), context));
+                            : access.evaluateCandidates(equalityColumns.indexOf(column), Row.EMPTY, context));
         }
         for (Row key : keys) {
             for (int index = 0; index < positions.size(); index++) {

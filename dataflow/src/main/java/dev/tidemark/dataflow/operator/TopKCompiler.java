@@ -76,7 +76,7 @@ final class TopKCompiler {
     /** Returns whether an index yields the rows of {@code scan} in the order of {@code key}, so that hints cost no scan. */
     private boolean isReadInOrder(Plan.Scan scan, SortKey key) {
         return TableAccess.hasIndexForGroups(
-                catalog.getTable(scan.tableId()), AccessPathEvaluator.getEqualityColumns(scan.access()), key.column());
+                catalog.getTable(scan.tableId()), scan.access().getEqualityColumns(), key.column());
     }
 
     /** Returns the input of which each output row extends exactly one row, or null. */

@@ -19,7 +19,6 @@ import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionActivity.Phase;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
-import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
@@ -77,7 +76,8 @@ final class OpenTransaction {
         }
         boolean scans = Plans.containsNode(
                 plan.getPlan().source(),
-                node -> node instanceof Plan.Scan scan && !(scan.access() instanceof AccessPath.Equal));
+                node -> node instanceof Plan.Scan scan
+                        && scan.access().getEqualityColumns().isEmpty());
         return scans ? admission.scans() : admission.statements();
     }
 

@@ -56,6 +56,16 @@ public record TableDefinition(
                 .toList();
     }
 
+    /** As {@link #listKeys}, with all columns that order the stored entries: an index breaks ties by the primary key. */
+    public List<List<Integer>> listKeyOrders() {
+        return Stream.concat(
+                        Stream.of(primaryKey),
+                        indexes.stream()
+                                .map(index -> Stream.concat(index.columns().stream(), primaryKey.stream())
+                                        .toList()))
+                .toList();
+    }
+
     /**
      * Returns the best key prefix that consists of {@code fixed} columns and at least one other of {@code candidates}: the
      * complete primary key, or else the longest. It is empty if there is none.

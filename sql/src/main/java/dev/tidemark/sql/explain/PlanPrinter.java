@@ -1,6 +1,8 @@
 package dev.tidemark.sql.explain;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
@@ -11,6 +13,7 @@ import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.ExpressionPrinter;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.optimizer.CorrelatedAccess;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
@@ -38,7 +41,11 @@ public final class PlanPrinter {
     /** For each scan that a join above it narrows, the columns that the join's keys determine. */
     private final Map<Plan, List<Integer>> joinKeysByScan = new IdentityHashMap<>();
 
+    private final Map<Plan, CorrelatedPath> correlatedPathsByScan = new IdentityHashMap<>();
+
     private int computedColumnCount;
+
+    private record CorrelatedPath(AccessPath path, List<String> leftColumnNames) {}
 
     /** One operator: its first line, its further lines, its inputs and the names of its output columns. */
     private record Node(String title, List<String> details, List<Node> inputs, List<String> columnNames) {}
@@ -158,31 +165,26 @@ public final class PlanPrinter {
     private Node describeScan(Plan scan, TableDefinition table, AccessPath access, @Nullable Expression filter) {
         List<String> names =
                 table.columns().stream().map(ColumnDefinition::name).toList();
-        List<String> details = new ArrayList<>();
-        String title = switch (access) {
-            case AccessPath.Full _ -> "Full scan on " + table.name();
-            case AccessPath.Equal equal -> {
-                details.add("Key: "
-                        + IntStream.range(0, equal.columns().size())
-                                .mapToObj(index -> names.get(equal.columns().get(index))
-                                        + formatCandidates(equal.candidates().get(index)))
-                                .collect(Collectors.joining(" AND ")));
-                yield "Key lookup on " + table.name() + " using " + findIndexName(table, equal.columns());
-            }
-            case AccessPath.Range range -> {
-                details.add("Range: " + formatRange(range, names));
-                yield "Range scan on " + table.name() + " using " + findIndexName(table, range.columns());
-            }
-        };
+        List<String> details = new ArrayList<>(formatAccessPath(access, names, List.of()));
+        List<Integer> keyColumns = access.getColumns();
+        String method = keyColumns.equals(access.getEqualityColumns()) ? "Key lookup" : "Range scan";
         List<Integer> lookupColumns = findLookupColumns(table, access, joinKeysByScan.getOrDefault(scan, List.of()));
+        CorrelatedPath correlated = correlatedPathsByScan.get(scan);
+        if (correlated != null) {
+            lookupColumns = correlated.path().getColumns();
+            details = new ArrayList<>(formatAccessPath(correlated.path(), names, correlated.leftColumnNames()));
+        }
         if (!lookupColumns.isEmpty()) {
-            title = "Join lookup on " + table.name() + " using " + findIndexName(table, lookupColumns);
+            method = "Join lookup";
+            keyColumns = lookupColumns;
         }
         if (filter != null) {
             details.add("Filter: " + formatExpression(names, filter));
         }
         return new Node(
-                title,
+                keyColumns.isEmpty()
+                        ? "Full scan on " + table.name()
+                        : method + " on " + table.name() + " using " + findIndexName(table, keyColumns),
                 details,
                 List.of(),
                 names.stream().map(name -> table.name() + "." + name).toList());
@@ -191,7 +193,7 @@ public final class PlanPrinter {
     /** Returns the best index prefix that join keys complete, or no columns if the access path is used as it is. */
     private static List<Integer> findLookupColumns(
             TableDefinition table, AccessPath access, List<Integer> joinColumns) {
-        List<Integer> fixed = access instanceof AccessPath.Equal equal ? equal.columns() : List.of();
+        List<Integer> fixed = access.getEqualityColumns();
         return !fixed.isEmpty() && fixed.equals(table.primaryKey())
                 ? List.of()
                 : table.findKeyPrefix(fixed, joinColumns);
@@ -214,49 +216,75 @@ public final class PlanPrinter {
         }
     }
 
-    private static String formatCandidates(Expression array) {
+    /** Returns no line or one. {@code operandNames} are the columns that the expressions of {@code path} read. */
+    private static List<String> formatAccessPath(AccessPath path, List<String> names, List<String> operandNames) {
+        List<String> keyNames = Lists.transform(path.getColumns(), names::get);
+        return switch (path) {
+            case AccessPath.Full _ -> List.of();
+            case AccessPath.Equal equal ->
+                List.of(IntStream.range(0, keyNames.size())
+                        .mapToObj(index -> keyNames.get(index)
+                                + formatCandidates(equal.candidates().get(index), operandNames))
+                        .collect(Collectors.joining(" AND ", "Key: ", "")));
+            case AccessPath.Range range ->
+                List.of((range.prefix().size() == keyNames.size() ? "Key: " : "Range: ")
+                        + formatRange(range, keyNames, operandNames));
+        };
+    }
+
+    private static String formatCandidates(Expression array, List<String> operandNames) {
         return switch (array) {
             case Expression.Tuple tuple
             when tuple.elements().size() == 1 ->
-                " = " + formatExpression(List.of(), tuple.elements().getFirst());
+                " = " + formatExpression(operandNames, tuple.elements().getFirst());
             case Constant constant
             when constant.value() instanceof Row row && row.getWidth() == 1 ->
                 " = "
                         + formatExpression(
-                                List.of(), new Constant(row.get(0), array.type().toElementType()));
-            default -> " = ANY (" + formatExpression(List.of(), array) + ")";
+                                operandNames,
+                                new Constant(row.get(0), array.type().toElementType()));
+            default -> " = ANY (" + formatExpression(operandNames, array) + ")";
         };
     }
 
-    private static String formatRange(AccessPath.Range range, List<String> names) {
+    private static String formatRange(AccessPath.Range range, List<String> keyNames, List<String> operandNames) {
         List<String> conditions = new ArrayList<>();
-        for (int index = 0; index < range.prefix().size(); index++) {
-            conditions.add(names.get(range.columns().get(index)) + " = "
-                    + formatExpression(List.of(), range.prefix().get(index)));
+        for (Expression value : range.prefix()) {
+            conditions.add(keyNames.get(conditions.size())
+                    + (value instanceof Constant constant && constant.value() == null
+                            ? " IS NULL"
+                            : " = " + formatExpression(operandNames, value)));
         }
-        String name = names.get(range.columns().getLast());
+        List<String> boundedNames = keyNames.subList(range.prefix().size(), keyNames.size());
         if (range.lower() != null) {
-            conditions.add(name
-                    + (range.lower().inclusive() ? " >= " : " > ")
-                    + formatExpression(List.of(), range.lower().value()));
+            conditions.add(formatBound(range.lower(), ">", boundedNames, operandNames));
         }
         if (range.upper() != null) {
-            conditions.add(name
-                    + (range.upper().inclusive() ? " <= " : " < ")
-                    + formatExpression(List.of(), range.upper().value()));
+            conditions.add(formatBound(range.upper(), "<", boundedNames, operandNames));
+        }
+        if (range.textPrefix() != null) {
+            conditions.add(boundedNames.getFirst() + " ^@ " + formatExpression(operandNames, range.textPrefix()));
         }
         return String.join(" AND ", conditions);
     }
 
+    private static String formatBound(
+            AccessPath.Bound bound, String operator, List<String> names, List<String> operandNames) {
+        List<Expression> values = bound.listValues();
+        return (values.size() == 1 ? "%s %s %s" : "(%s) %s (%s)")
+                .formatted(
+                        String.join(", ", names.subList(0, values.size())),
+                        bound.includesEndpoint() ? operator + "=" : operator,
+                        formatList(operandNames, values));
+    }
+
     private static String findIndexName(TableDefinition table, List<Integer> columns) {
-        if (Collections.indexOfSubList(table.primaryKey(), columns) == 0) {
-            return table.primaryKeyName();
-        }
-        return table.indexes().stream()
-                .filter(index -> Collections.indexOfSubList(index.columns(), columns) == 0)
-                .map(TableDefinition.Index::name)
-                .findFirst()
-                .orElse("no index");
+        int position = Iterables.indexOf(table.listKeyOrders(), key -> Collections.indexOfSubList(key, columns) == 0);
+        return position < 0
+                ? "no index"
+                : position == 0
+                        ? table.primaryKeyName()
+                        : table.indexes().get(position - 1).name();
     }
 
     /** A projection that only selects columns gets no line. */
@@ -278,6 +306,11 @@ public final class PlanPrinter {
                     join.keys().stream().map(Plan.JoinKey::rightColumn).toList());
         }
         Node left = describe(join.left());
+        if (CorrelatedAccess.find(join, catalog) instanceof CorrelatedAccess access) {
+            Plans.visitNodes(
+                    join.right(),
+                    node -> correlatedPathsByScan.put(node, new CorrelatedPath(access.path(), left.columnNames())));
+        }
         Node right = describe(join.right());
         List<String> names = Relations.concat(left.columnNames(), right.columnNames());
         String keys = join.keys().stream()

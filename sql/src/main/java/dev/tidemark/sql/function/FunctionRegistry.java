@@ -60,6 +60,7 @@ public final class FunctionRegistry {
         StringFunctions.defineAll(registry);
         BinaryFunctions.defineAll(registry);
         PatternFunctions.defineAll(registry);
+        TextPrefixes.defineAll(registry);
         DateTimeFunctions.defineAll(registry);
         TemporalBounds.defineAll(registry);
         JsonFunctions.defineAll(registry);

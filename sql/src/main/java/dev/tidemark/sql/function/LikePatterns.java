@@ -40,6 +40,19 @@ final class LikePatterns {
         return CharMatcher.isNot('%').indexIn(pattern, patternIndex) < 0;
     }
 
+    /** Returns the text that every match of {@code pattern} starts with. */
+    static String extractPrefix(String pattern) {
+        StringBuilder prefix = new StringBuilder();
+        for (int index = 0; index < pattern.length(); index++) {
+            char symbol = pattern.charAt(index);
+            if (symbol == '%' || symbol == '_' || (symbol == ESCAPE && ++index == pattern.length())) {
+                break;
+            }
+            prefix.append(pattern.charAt(index));
+        }
+        return prefix.toString();
+    }
+
     private static char readEscaped(String pattern, int index) {
         if (index == pattern.length()) {
             throw new SqlException(SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");

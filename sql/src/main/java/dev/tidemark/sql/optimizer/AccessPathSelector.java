@@ -8,10 +8,14 @@ import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.view.LinearPlan;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the primary key or index that reads the fewest rows for the predicates on one table. */
@@ -23,39 +27,54 @@ final class AccessPathSelector {
     private static final int ASSUMED_ARRAY_LENGTH = 10;
     private static final double BOUND_SELECTIVITY = 0.05;
 
-    private final Relation.Scan scan;
-    private final List<Restriction> restrictions;
+    /** A pattern in a parameter may have no prefix, so any bound is preferred to it. */
+    private static final double TEXT_PREFIX_SELECTIVITY = 0.06;
 
-    private AccessPathSelector(Relation.Scan scan, List<Expression> predicates) {
+    /** Ranks a path above the same one without a further NULL test, or a further column of a row comparison. */
+    private static final double REFINEMENT_SELECTIVITY = 0.9;
+
+    private final Relation.Scan scan;
+    private final BitSet orderColumnIds;
+
+    AccessPathSelector(Relation.Scan scan) {
+        this(scan, new BitSet());
+    }
+
+    /** {@code orderColumnIds} are the columns in whose order the statement needs only the first rows. */
+    AccessPathSelector(Relation.Scan scan, BitSet orderColumnIds) {
         this.scan = scan;
-        this.restrictions = Restriction.deriveAll(predicates);
+        this.orderColumnIds = orderColumnIds;
     }
 
     /** One read of the table, which finds an estimated {@code rowCount} rows and then applies {@code predicates}. */
     record Read(AccessPath path, List<Expression> predicates, double rowCount) {}
 
     /** Returns disjoint reads that together find the rows that satisfy {@code predicates}. There are several only for an OR over different indexes. */
-    static List<Read> selectReads(Relation.Scan scan, List<Expression> predicates) {
-        List<Read> best = List.of(selectRead(scan, predicates));
-        if (!(best.getFirst().path() instanceof AccessPath.Equal)) {
-            Optional<Expression> disjunction = predicates.stream()
-                    .filter(predicate -> canSplit(scan, predicate))
-                    .findFirst();
+    List<Read> selectReads(List<Expression> predicates) {
+        Read read = selectRead(predicates);
+        List<Read> best = List.of(read);
+        if (!(read.path() instanceof AccessPath.Equal) && !hasRowBound(read.path())) {
+            Optional<Expression> disjunction =
+                    predicates.stream().filter(this::canSplit).findFirst();
             if (disjunction.isPresent()) {
-                List<Read> split = splitDisjunction(scan, predicates, (Expression.Or) disjunction.get());
+                List<Read> split = splitDisjunction(predicates, (Expression.Or) disjunction.get());
                 return sumRowCounts(split) < sumRowCounts(best) ? split : best;
             }
         }
         return best;
     }
 
-    private static boolean canSplit(Relation.Scan scan, Expression predicate) {
+    private static boolean hasRowBound(AccessPath path) {
+        return path.getColumns().size() > path.getEqualityColumns().size() + 1;
+    }
+
+    private boolean canSplit(Expression predicate) {
         return predicate instanceof Expression.Or or
                 && or.operands().size() <= MAX_SPLIT_DISJUNCTS
                 && !ColumnSets.readsNoColumn(or)
                 && or.operands().stream()
                         .allMatch(operand -> ColumnSets.readsNoColumn(operand)
-                                || !(selectRead(scan, Expressions.splitConjuncts(operand))
+                                || !(selectRead(Expressions.splitConjuncts(operand))
                                                 .path()
                                         instanceof AccessPath.Full));
     }
@@ -64,8 +83,7 @@ final class AccessPathSelector {
         return reads.stream().mapToDouble(Read::rowCount).sum();
     }
 
-    private static List<Read> splitDisjunction(
-            Relation.Scan scan, List<Expression> predicates, Expression.Or disjunction) {
+    private List<Read> splitDisjunction(List<Expression> predicates, Expression.Or disjunction) {
         List<Read> reads = new ArrayList<>();
         List<Expression> exclusions = new ArrayList<>();
         int position = predicates.indexOf(disjunction);
@@ -73,89 +91,185 @@ final class AccessPathSelector {
             List<Expression> conjuncts = new ArrayList<>(predicates);
             conjuncts.remove(position);
             conjuncts.addAll(position, Relations.concat(exclusions, Expressions.splitConjuncts(disjunct)));
-            Read read = selectRead(scan, conjuncts);
+            Read read = selectRead(conjuncts);
             // In "$1 IS NULL OR id = $1" the first read is skipped, at no cost, whenever the statement is selective.
-            reads.add(ColumnSets.readsNoColumn(disjunct) ? new Read(read.path(), conjuncts, 0) : read);
+            reads.add(ColumnSets.readsNoColumn(disjunct) ? new Read(read.path(), read.predicates(), 0) : read);
             exclusions.add(Predicates.createIsNotTrue(disjunct));
         }
         return reads;
     }
 
-    private static Read selectRead(Relation.Scan scan, List<Expression> predicates) {
-        AccessPathSelector selector = new AccessPathSelector(scan, predicates);
+    /** Returns the best single read. */
+    Read selectRead(List<Expression> predicates) {
+        List<Restriction> restrictions = Restriction.deriveAll(predicates);
+        List<List<Integer>> keys = scan.table().listKeys();
+        List<List<Integer>> keyOrders = scan.table().listKeyOrders();
         Read best = new Read(new AccessPath.Full(), predicates, CostModel.TABLE_ROW_COUNT);
-        for (List<Integer> key : scan.table().listKeys()) {
-            Read candidate = selector.matchKey(key, predicates);
-            if (candidate != null && candidate.rowCount() < best.rowCount()) {
-                best = candidate;
+        for (int index = 0; index < keys.size(); index++) {
+            for (Read candidate : Arrays.asList(
+                    matchEqualities(keys.get(index), restrictions, predicates),
+                    matchRange(keys.get(index), keyOrders.get(index), restrictions, predicates))) {
+                if (candidate != null && candidate.rowCount() < best.rowCount()) {
+                    best = candidate;
+                }
             }
         }
         return best;
     }
 
-    private @Nullable Read matchKey(List<Integer> key, List<Expression> predicates) {
-        List<Restriction> equalities = new ArrayList<>();
+    private @Nullable Read matchEqualities(
+            List<Integer> key, List<Restriction> restrictions, List<Expression> predicates) {
+        List<Expression> candidates = new ArrayList<>();
         double keyCount = 1;
-        for (int position : key) {
-            Restriction equality = findEquality(scan.columns().get(position));
+        for (Column column : scan.getColumns(key)) {
+            Restriction equality = findEquality(restrictions, column);
             if (equality == null
                     || (keyCount > 1
                             && countValues(equality) > 1
                             && keyCount * countValues(equality) > MAX_KEY_COMBINATIONS)) {
                 break;
             }
-            equalities.add(equality);
+            candidates.add(createCandidates(equality));
             keyCount *= countValues(equality);
         }
-        int prefixLength = equalities.size();
-        double rowCount = CostModel.estimateRowsPerKey(scan.table(), key, prefixLength);
-        if (prefixLength < key.size() && equalities.stream().allMatch(equality -> countValues(equality) == 1)) {
-            AccessPath.Bound lower = findBound(scan.columns().get(key.get(prefixLength)), true);
-            AccessPath.Bound upper = findBound(scan.columns().get(key.get(prefixLength)), false);
-            if (lower != null || upper != null) {
-                List<Expression> prefix = equalities.stream()
-                        .map(equality -> ((Restriction.OneOf) equality).values().getFirst())
-                        .toList();
-                return new Read(
-                        new AccessPath.Range(List.copyOf(key.subList(0, prefixLength + 1)), prefix, lower, upper),
-                        predicates,
-                        Math.max(
-                                2,
-                                rowCount
-                                        * (lower == null ? 1 : BOUND_SELECTIVITY)
-                                        * (upper == null ? 1 : BOUND_SELECTIVITY)));
-            }
-        }
+        double rowCount = keyCount * CostModel.estimateRowsPerKey(scan.table(), key, candidates.size());
         // A list of keys is preferred to a scan however long it is, because the table may be far larger than assumed.
-        return prefixLength == 0
+        return candidates.isEmpty()
                 ? null
                 : new Read(
-                        new AccessPath.Equal(
-                                List.copyOf(key.subList(0, prefixLength)),
-                                equalities.stream()
-                                        .map(AccessPathSelector::createCandidates)
-                                        .toList()),
+                        new AccessPath.Equal(List.copyOf(key.subList(0, candidates.size())), candidates),
                         predicates,
-                        Math.min(keyCount * rowCount, CostModel.TABLE_ROW_COUNT * BOUND_SELECTIVITY / 2));
+                        Math.min(rowCount, CostModel.TABLE_ROW_COUNT * BOUND_SELECTIVITY / 2));
     }
 
-    private @Nullable Restriction findEquality(Column column) {
+    /** Fixes as many leading columns of {@code key} as have a single value, and bounds the following ones of {@code keyOrder}. */
+    private @Nullable Read matchRange(
+            List<Integer> key, List<Integer> keyOrder, List<Restriction> restrictions, List<Expression> predicates) {
+        List<Expression> prefix = new ArrayList<>();
+        List<Integer> nullTestedColumns = new ArrayList<>();
+        for (int position : key) {
+            Column column = scan.columns().get(position);
+            if (findEquality(restrictions, column) instanceof Restriction.OneOf oneOf && countValues(oneOf) == 1) {
+                prefix.add(oneOf.values().getFirst());
+            } else if (findRestriction(restrictions, column, Restriction.NotDistinct.class)
+                    instanceof Restriction.NotDistinct test) {
+                prefix.add(test.value());
+                nullTestedColumns.add(position);
+            } else {
+                break;
+            }
+        }
+        List<Column> following = scan.getColumns(keyOrder.subList(prefix.size(), keyOrder.size()));
+        AccessPath.Bound lower = findBound(predicates, following, true);
+        AccessPath.Bound upper = findBound(predicates, following, false);
+        Restriction.TextPrefix text = following.isEmpty()
+                ? null
+                : findRestriction(restrictions, following.getFirst(), Restriction.TextPrefix.class);
+        int boundedCount = Math.max(Math.max(countColumns(lower), countColumns(upper)), text == null ? 0 : 1);
+        if (boundedCount == 0
+                && (nullTestedColumns.isEmpty()
+                        || (nullTestedColumns.size() == prefix.size() && prefersOrderedScan(following)))) {
+            return null;
+        }
+        double rowCount = estimateRowsPerPrefix(key, prefix.size(), nullTestedColumns)
+                * estimateSelectivity(lower)
+                * estimateSelectivity(upper)
+                * (text == null ? 1 : TEXT_PREFIX_SELECTIVITY);
+        return new Read(
+                new AccessPath.Range(
+                        List.copyOf(keyOrder.subList(0, prefix.size() + boundedCount)),
+                        prefix,
+                        lower,
+                        upper,
+                        text == null ? null : text.test().arguments().getLast()),
+                // Unlike LIKE, the test cannot fail, so no row outside the path reaches a predicate that can.
+                text == null
+                        ? predicates
+                        : Relations.removeDuplicates(Relations.concat(List.of(text.test()), predicates)),
+                Math.max(2, rowCount));
+    }
+
+    /** A test such as {@code deleted_at IS NULL} may hold for most rows, so an index that yields the requested order is safer. */
+    private boolean prefersOrderedScan(List<Column> followingColumns) {
+        return (followingColumns.isEmpty()
+                        || !orderColumnIds.get(followingColumns.getFirst().index()))
+                && scan.table().listKeys().stream()
+                        .anyMatch(key -> !key.isEmpty()
+                                && orderColumnIds.get(
+                                        scan.columns().get(key.getFirst()).index()));
+    }
+
+    private double estimateRowsPerPrefix(List<Integer> key, int prefixLength, List<Integer> nullTestedColumns) {
+        int equalityCount = prefixLength - nullTestedColumns.size();
+        List<Integer> reorderedKey = Relations.concat(
+                key.stream().filter(Predicate.not(nullTestedColumns::contains)).toList(), nullTestedColumns);
+        double rowCount = CostModel.estimateRowsPerKey(scan.table(), reorderedKey, equalityCount);
+        if (nullTestedColumns.isEmpty()) {
+            return rowCount;
+        }
+        return equalityCount == 0 ? rowCount * CostModel.FILTER_SELECTIVITY : rowCount * REFINEMENT_SELECTIVITY;
+    }
+
+    private static double estimateSelectivity(AccessPath.@Nullable Bound bound) {
+        return bound == null ? 1 : BOUND_SELECTIVITY * Math.pow(REFINEMENT_SELECTIVITY, countColumns(bound) - 1);
+    }
+
+    private static int countColumns(AccessPath.@Nullable Bound bound) {
+        return bound == null ? 0 : bound.listValues().size();
+    }
+
+    static boolean isEquality(Restriction restriction) {
+        return restriction instanceof Restriction.OneOf || restriction instanceof Restriction.InArray;
+    }
+
+    private static @Nullable Restriction findEquality(List<Restriction> restrictions, Column column) {
         return restrictions.stream()
-                .filter(restriction ->
-                        restriction.column().equals(column) && !(restriction instanceof Restriction.Bound))
+                .filter(restriction -> restriction.column().equals(column) && isEquality(restriction))
                 .min(Comparator.comparingInt(AccessPathSelector::countValues))
                 .orElse(null);
     }
 
-    private AccessPath.@Nullable Bound findBound(Column column, boolean isLower) {
-        for (Restriction restriction : restrictions) {
-            if (restriction instanceof Restriction.Bound bound
-                    && bound.column().equals(column)
-                    && bound.isLower() == isLower) {
-                return bound.bound();
+    private static <T extends Restriction> @Nullable T findRestriction(
+            List<Restriction> restrictions, Column column, Class<T> kind) {
+        return restrictions.stream()
+                .filter(restriction -> restriction.column().equals(column) && kind.isInstance(restriction))
+                .map(kind::cast)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the bound of the most leading {@code columns}. A row comparison has the form {@code a >= 1 AND (a > 1 OR b > 2)}. */
+    private static AccessPath.@Nullable Bound findBound(
+            List<Expression> predicates, List<Column> columns, boolean isLower) {
+        AccessPath.Bound best = null;
+        for (Expression predicate : columns.isEmpty() ? List.<Expression>of() : predicates) {
+            if (Restriction.match(predicate)
+                            instanceof Restriction.Bound(Column column, AccessPath.Bound bound, boolean lower)
+                    && column.equals(columns.getFirst())
+                    && lower == isLower) {
+                AccessPath.Bound refined = bound.inclusive() ? refineBound(bound, predicates, columns, isLower) : bound;
+                best = countColumns(refined) > countColumns(best) ? refined : best;
             }
         }
-        return null;
+        return best;
+    }
+
+    private static AccessPath.Bound refineBound(
+            AccessPath.Bound bound, List<Expression> predicates, List<Column> columns, boolean isLower) {
+        Restriction strict =
+                new Restriction.Bound(columns.getFirst(), new AccessPath.Bound(bound.value(), false), isLower);
+        for (Expression predicate : predicates) {
+            if (predicate instanceof Expression.Or or
+                    && or.operands().size() == 2
+                    && strict.equals(Restriction.match(or.operands().getFirst()))
+                    && !LinearPlan.canFail(or)) {
+                List<Expression> tieBreakers =
+                        Expressions.splitConjuncts(or.operands().getLast());
+                return new AccessPath.Bound(
+                        bound.value(), true, findBound(tieBreakers, columns.subList(1, columns.size()), isLower));
+            }
+        }
+        return bound;
     }
 
     private static int countValues(Restriction equality) {

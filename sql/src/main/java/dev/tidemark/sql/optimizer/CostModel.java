@@ -20,7 +20,7 @@ final class CostModel {
     private static final double ROWS_PER_KEY_PREFIX = 200;
     private static final double UNKNOWN_ROW_COUNT = 100;
     private static final double EQUALITY_SELECTIVITY = 0.01;
-    private static final double FILTER_SELECTIVITY = 0.25;
+    static final double FILTER_SELECTIVITY = 0.25;
     private static final double LOOKUP_COST = 2;
     private static final double MAX_ROW_COUNT = 1e100;
 
@@ -70,13 +70,13 @@ final class CostModel {
     private static Estimate estimateFilter(Relation.Filter filter) {
         if (filter.input() instanceof Relation.Scan scan) {
             double rowCount =
-                    AccessPathSelector.sumRowCounts(AccessPathSelector.selectReads(scan, filter.predicates()));
+                    AccessPathSelector.sumRowCounts(new AccessPathSelector(scan).selectReads(filter.predicates()));
             if (rowCount < TABLE_ROW_COUNT) {
                 return new Estimate(rowCount, rowCount);
             }
         }
-        boolean hasEquality = Restriction.deriveAll(filter.predicates()).stream()
-                .anyMatch(restriction -> !(restriction instanceof Restriction.Bound));
+        boolean hasEquality =
+                Restriction.deriveAll(filter.predicates()).stream().anyMatch(AccessPathSelector::isEquality);
         return scaleRows(estimate(filter.input()), hasEquality ? EQUALITY_SELECTIVITY : FILTER_SELECTIVITY);
     }
 

@@ -31,6 +31,9 @@ final class PlanEmitter {
 
     private final PlanningContext context;
 
+    /** The columns in whose order an operator above their scan needs only the first rows. */
+    private final BitSet orderColumnIds = new BitSet();
+
     PlanEmitter(PlanningContext context) {
         this.context = context;
     }
@@ -113,10 +116,11 @@ final class PlanEmitter {
 
     private Emitted emitScan(Relation.Scan scan, List<Expression> predicates) {
         Emitted layout = Emitted.of(UNIT, scan.columns());
-        List<Plan> reads = AccessPathSelector.selectReads(scan, predicates).stream()
-                .map(read -> context.createScanPlan(
-                        scan.table(), read.path(), resolveConjunction(layout, read.predicates())))
-                .toList();
+        List<Plan> reads = new AccessPathSelector(scan, orderColumnIds)
+                .selectReads(predicates).stream()
+                        .map(read -> context.createScanPlan(
+                                scan.table(), read.path(), resolveConjunction(layout, read.predicates())))
+                        .toList();
         return new Emitted(reads.size() == 1 ? reads.getFirst() : new Plan.Union(reads), layout.bindings());
     }
 
@@ -208,6 +212,12 @@ final class PlanEmitter {
                 aggregate.keys(),
                 select(aggregate.columns(), positions),
                 select(aggregate.calls(), positions));
+        if (pruned.keys().isEmpty()) {
+            pruned.calls().stream()
+                    .filter(call ->
+                            call.function().equals("min") || call.function().equals("max"))
+                    .forEach(call -> orderColumnIds.or(ColumnSets.collectIds(call.arguments())));
+        }
         Emitted input = emit(pruned.input(), Relations.collectOwnIds(pruned));
         List<AggregateCall> calls = pruned.calls().stream()
                 .map(call -> Relations.mapCall(call, expression -> resolve(input, expression)))
@@ -219,6 +229,9 @@ final class PlanEmitter {
 
     private Emitted emitTopK(Relation.TopK topK, BitSet neededIds) {
         List<Expression> sortKeys = Relations.getSortKeys(topK.order());
+        if (topK.groupColumns().isEmpty() && topK.limit() != null && !sortKeys.isEmpty()) {
+            orderColumnIds.or(Expressions.collectColumns(sortKeys.getFirst()));
+        }
         List<Column> columns = findNeededOutputs(
                 topK.input(),
                 addIds(

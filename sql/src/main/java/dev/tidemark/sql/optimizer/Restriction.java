@@ -8,7 +8,9 @@ import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.TextPrefixes;
 import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.plan.AccessPath;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +34,13 @@ sealed interface Restriction {
 
     record Bound(Column column, AccessPath.Bound bound, boolean isLower) implements Restriction {}
 
-    /** Returns the restriction that is equivalent to {@code predicate}, or null. */
+    /** The column is not distinct from {@code value}; for IS NULL, that is a NULL constant. */
+    record NotDistinct(Column column, Expression value) implements Restriction {}
+
+    /** The column starts with the second argument of {@code test}, which may be weaker than the predicate that it stems from. */
+    record TextPrefix(Column column, Expression.Call test) implements Restriction {}
+
+    /** Returns the equality or bound that is equivalent to {@code predicate}, or null. */
     static @Nullable Restriction match(Expression predicate) {
         if (predicate instanceof Comparison comparison) {
             Restriction restriction =
@@ -88,9 +96,32 @@ sealed interface Restriction {
                 restrictions.add(restriction);
             } else if (predicate instanceof Expression.Or or) {
                 restrictions.addAll(deriveFromDisjuncts(or.operands()));
+            } else if (deriveWeakRestriction(predicate) instanceof Restriction restriction) {
+                restrictions.add(restriction);
             }
         }
         return restrictions;
+    }
+
+    /** These restrictions may select most of a table, so joins do not propagate them. */
+    private static @Nullable Restriction deriveWeakRestriction(Expression predicate) {
+        if (predicate instanceof Expression.IsNull test) {
+            return ColumnSets.findPlainColumn(test.operand()) instanceof Column column
+                    ? new NotDistinct(column, new Constant(null, column.type()))
+                    : null;
+        }
+        Expression.Call prefixTest = TextPrefixes.derivePrefixTest(predicate);
+        if (prefixTest != null) {
+            return ColumnSets.findPlainColumn(prefixTest.arguments().getFirst()) instanceof Column column
+                            && ColumnSets.readsNoColumn(prefixTest.arguments().getLast())
+                    ? new TextPrefix(column, prefixTest)
+                    : null;
+        }
+        return EquiCondition.match(predicate, Expressions.collectColumns(predicate)) instanceof EquiCondition condition
+                        && condition.nullsMatch()
+                        && condition.inner() instanceof Column column
+                ? new NotDistinct(column, condition.outer())
+                : null;
     }
 
     /** A column that each disjunct limits to some values is limited to their union. */

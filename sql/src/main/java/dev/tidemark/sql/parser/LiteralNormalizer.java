@@ -4,19 +4,24 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces literals by parameters, so that statements that differ only in their literals share a plan. It needs only the lexer.
  *
- * <p>A literal is replaced only where it follows an operator, or is an element of an IN list or of VALUES. Ordinals,
- * type modifiers, typed literals and function arguments therefore stay as they are.
+ * <p>A literal stays if its value shapes the plan: in GROUP BY, ORDER BY, DISTINCT ON and LIMIT, and as a type modifier.
  */
 public final class LiteralNormalizer {
     /** A longer statement is unlikely to recur, and would only displace others from the plan cache. */
     private static final int MAX_LITERAL_COUNT = 10_000;
+
+    private static final int NO_DEPTH = Integer.MAX_VALUE;
+    private static final Set<Integer> INTERVAL_UNITS =
+            Set.of(SqlLexer.YEAR, SqlLexer.MONTH, SqlLexer.DAY, SqlLexer.HOUR, SqlLexer.MINUTE, SqlLexer.SECOND);
 
     private LiteralNormalizer() {}
 
@@ -45,25 +50,21 @@ public final class LiteralNormalizer {
     }
 
     private static @Nullable Normalized replaceLiterals(List<Token> tokens) {
+        BitSet replaceable = findReplaceableLiterals(tokens);
+        if (replaceable.isEmpty() || replaceable.cardinality() > MAX_LITERAL_COUNT) {
+            return null;
+        }
         StringBuilder text = new StringBuilder();
         List<SqlType> types = new ArrayList<>();
         List<String> values = new ArrayList<>();
-        BitSet isValueListByDepth = new BitSet();
-        int depth = 0;
         for (int index = 0; index < tokens.size(); index++) {
             Token token = tokens.get(index);
-            switch (token.getType()) {
-                case SqlLexer.PARAMETER -> {
-                    return null;
-                }
-                case SqlLexer.OPEN, SqlLexer.OPEN_QUERY, SqlLexer.OPEN_BRACKET -> {
-                    depth++;
-                    isValueListByDepth.set(depth, opensValueList(tokens, index, isValueListByDepth.get(depth)));
-                }
-                case SqlLexer.CLOSE_PARENTHESIS, SqlLexer.CLOSE_BRACKET -> depth = Math.max(depth - 1, 0);
-                default -> {}
+            if (token.getType() == SqlLexer.PARAMETER) {
+                return null;
             }
-            if (isReplaceable(tokens, index, isValueListByDepth.get(depth))) {
+            if (replaceable.get(index + 1) && isTypedLiteral(tokens, index + 1)) {
+                text.append("CAST (");
+            } else if (replaceable.get(index)) {
                 boolean isString = token.getType() == SqlLexer.STRING;
                 values.add(
                         isString
@@ -75,31 +76,87 @@ public final class LiteralNormalizer {
                                 : Tokens.parseNumber(token.getText(), token.getType() == SqlLexer.INTEGER)
                                         .type());
                 text.append('$').append(values.size());
+                if (isTypedLiteral(tokens, index)) {
+                    text.append(" AS ").append(tokens.get(index - 1).getText()).append(" )");
+                }
             } else {
                 text.append(token.getText());
             }
             text.append(' ');
         }
-        return values.isEmpty() || values.size() > MAX_LITERAL_COUNT
-                ? null
-                : new Normalized(text.toString(), types, values);
+        return new Normalized(text.toString(), types, values);
     }
 
-    private static boolean opensValueList(List<Token> tokens, int index, boolean followsValueList) {
-        return tokens.get(index).getType() == SqlLexer.OPEN
-                && switch (StatementSplitter.getType(tokens, index - 1)) {
-                    case SqlLexer.VALUES, SqlLexer.IN -> true;
-                    case SqlLexer.COMMA ->
-                        followsValueList && StatementSplitter.getType(tokens, index - 2) == SqlLexer.CLOSE_PARENTHESIS;
-                    default -> false;
-                };
-    }
-
-    private static boolean isReplaceable(List<Token> tokens, int index, boolean isInValueList) {
-        int type = tokens.get(index).getType();
-        if ((type != SqlLexer.INTEGER && type != SqlLexer.DECIMAL && type != SqlLexer.STRING)) {
-            return false;
+    /** Returns the indexes of the tokens to replace. */
+    private static BitSet findReplaceableLiterals(List<Token> tokens) {
+        BitSet replaceable = new BitSet();
+        Set<String> keyLiterals = new HashSet<>();
+        int depth = 0;
+        // The depth at which the enclosing list of grouping or sort keys started.
+        int keyListDepth = NO_DEPTH;
+        boolean inTypeModifiers = false;
+        for (int index = 0; index < tokens.size(); index++) {
+            switch (tokens.get(index).getType()) {
+                case SqlLexer.OPEN, SqlLexer.OPEN_QUERY -> {
+                    depth++;
+                    inTypeModifiers = opensTypeModifiers(tokens, index);
+                    if (StatementSplitter.getType(tokens, index - 2) == SqlLexer.DISTINCT
+                            && StatementSplitter.getType(tokens, index - 1) == SqlLexer.ON) {
+                        keyListDepth = Math.min(keyListDepth, depth);
+                    }
+                }
+                case SqlLexer.CLOSE_PARENTHESIS -> {
+                    inTypeModifiers = false;
+                    keyListDepth = depth-- == keyListDepth ? NO_DEPTH : keyListDepth;
+                }
+                case SqlLexer.BY -> keyListDepth = Math.min(keyListDepth, depth);
+                case SqlLexer.HAVING,
+                        SqlLexer.LIMIT,
+                        SqlLexer.OFFSET,
+                        SqlLexer.SELECT,
+                        SqlLexer.ON,
+                        SqlLexer.RETURNING,
+                        SqlLexer.OF ->
+                    keyListDepth = depth == keyListDepth && StatementSplitter.getType(tokens, index - 1) != SqlLexer.DOT
+                            ? NO_DEPTH
+                            : keyListDepth;
+                case SqlLexer.INTEGER, SqlLexer.DECIMAL, SqlLexer.STRING -> {
+                    if (keyListDepth != NO_DEPTH) {
+                        keyLiterals.add(tokens.get(index).getText());
+                    } else if (!inTypeModifiers && isOperand(tokens, index)) {
+                        replaceable.set(index);
+                    }
+                }
+                default -> {}
+            }
         }
+        // A key such as date_trunc('hour', at) must still equal its copy in the select list.
+        for (int index = replaceable.nextSetBit(0);
+                index >= 0 && !keyLiterals.isEmpty();
+                index = replaceable.nextSetBit(index + 1)) {
+            replaceable.set(index, !keyLiterals.contains(tokens.get(index).getText()));
+        }
+        return replaceable;
+    }
+
+    private static boolean opensTypeModifiers(List<Token> tokens, int index) {
+        return switch (StatementSplitter.getType(tokens, index - 1)) {
+            case SqlLexer.VARYING,
+                    SqlLexer.TIMESTAMP,
+                    SqlLexer.CURRENT_TIMESTAMP,
+                    SqlLexer.LOCALTIMESTAMP,
+                    SqlLexer.LOCALTIME -> true;
+            case SqlLexer.VALUES -> false;
+            default -> {
+                int beforeName = StatementSplitter.getType(tokens, index - 2);
+                yield beforeName == SqlLexer.DOUBLE_COLON || beforeName == SqlLexer.AS;
+            }
+        };
+    }
+
+    /** Returns whether the grammar takes a parameter in place of the literal at {@code index}, with the same meaning. */
+    private static boolean isOperand(List<Token> tokens, int index) {
+        Token literal = tokens.get(index);
         return switch (StatementSplitter.getType(tokens, index - 1)) {
             case SqlLexer.EQUAL,
                     SqlLexer.NOT_EQUAL,
@@ -108,15 +165,41 @@ public final class LiteralNormalizer {
                     SqlLexer.GREATER,
                     SqlLexer.GREATER_OR_EQUAL,
                     SqlLexer.PLUS,
+                    SqlLexer.STAR,
+                    SqlLexer.SLASH,
+                    SqlLexer.PERCENT,
+                    SqlLexer.OPERATOR_SYMBOL,
                     SqlLexer.BETWEEN,
-                    SqlLexer.AND -> true;
+                    SqlLexer.AND,
+                    SqlLexer.LIKE,
+                    SqlLexer.ILIKE,
+                    SqlLexer.FROM,
+                    SqlLexer.WHEN,
+                    SqlLexer.THEN,
+                    SqlLexer.ELSE,
+                    SqlLexer.SELECT,
+                    SqlLexer.OFFSET,
+                    SqlLexer.OF,
+                    SqlLexer.COMMA -> true;
+            case SqlLexer.OPEN_BRACKET -> StatementSplitter.getType(tokens, index - 2) == SqlLexer.ARRAY;
+            case SqlLexer.OPEN -> StatementSplitter.getType(tokens, index - 2) != SqlLexer.EXTRACT;
             // The sign is part of the literal in -2147483648, which is an integer although 2147483648 is a bigint.
             case SqlLexer.MINUS ->
-                type != SqlLexer.INTEGER
-                        || tokens.get(index).getText().length()
+                literal.getType() != SqlLexer.INTEGER
+                        || literal.getText().length()
                                 < String.valueOf(Integer.MAX_VALUE).length();
-            case SqlLexer.OPEN, SqlLexer.COMMA -> isInValueList;
-            default -> false;
+            default -> isTypedLiteral(tokens, index);
         };
+    }
+
+    /** Returns whether the tokens up to {@code index} are a type name of one word and a string, as in {@code date '2024-03-05'}. */
+    private static boolean isTypedLiteral(List<Token> tokens, int index) {
+        return tokens.get(index).getType() == SqlLexer.STRING
+                && StatementSplitter.getType(tokens, index - 2) != SqlLexer.DOT
+                && switch (StatementSplitter.getType(tokens, index - 1)) {
+                    case SqlLexer.IDENTIFIER, SqlLexer.TIMESTAMP, SqlLexer.TIME -> true;
+                    case SqlLexer.INTERVAL -> !INTERVAL_UNITS.contains(StatementSplitter.getType(tokens, index + 1));
+                    default -> false;
+                };
     }
 }

@@ -129,7 +129,7 @@ public final class Plans {
         return mapNode(plan, mapper, UnaryOperator.identity());
     }
 
-    private static AccessPath mapAccessPath(AccessPath path, UnaryOperator<Expression> mapper) {
+    public static AccessPath mapAccessPath(AccessPath path, UnaryOperator<Expression> mapper) {
         return switch (path) {
             case AccessPath.Full _ -> path;
             case AccessPath.Equal equal ->
@@ -140,13 +140,16 @@ public final class Plans {
                         range.columns(),
                         range.prefix().stream().map(mapper).toList(),
                         mapBound(range.lower(), mapper),
-                        mapBound(range.upper(), mapper));
+                        mapBound(range.upper(), mapper),
+                        mapOptional(range.textPrefix(), mapper));
         };
     }
 
     private static AccessPath.@Nullable Bound mapBound(
             AccessPath.@Nullable Bound bound, UnaryOperator<Expression> mapper) {
-        return bound == null ? null : new AccessPath.Bound(mapper.apply(bound.value()), bound.inclusive());
+        return bound == null
+                ? null
+                : new AccessPath.Bound(mapper.apply(bound.value()), bound.inclusive(), mapBound(bound.next(), mapper));
     }
 
     private static @Nullable Expression mapOptional(@Nullable Expression expression, UnaryOperator<Expression> mapper) {

@@ -3,6 +3,7 @@ package dev.tidemark.sql.view;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.TextPrefixes;
 import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,7 +90,8 @@ public record LinearPlan(Plan source, List<Expression> conjuncts, List<Expressio
         return Expressions.containsNode(
                 expression,
                 node -> node instanceof Expression.Raise
-                        || (Expressions.stripRelabeling(node) instanceof Expression.Call
+                        || (Expressions.stripRelabeling(node) instanceof Expression.Call call
+                                && !TextPrefixes.isPrefixTest(call)
                                 && !Expressions.collectColumns(node).isEmpty()));
     }
 }

@@ -28,7 +28,16 @@ class OptimizerTest {
             stops WHERE position = 2 AND truck_id = 1                  | using stops_pkey     | Key: truck_id = 1 AND position = 2
             stops WHERE truck_id = 1 AND position > 2                  | Range scan           | Range: truck_id = 1 AND position > 2
             stops WHERE (truck_id, position) IN ((1, 2), (3, 4))       | using stops_pkey     | position = ANY
-            stops WHERE (truck_id, position) > (1, 2)                  | Range scan           | Range: truck_id >= 1
+            stops WHERE (truck_id, position) > (1, 2)                  | Range scan           | Range: (truck_id, position) > (1, 2)
+            holds WHERE (created_at, id) <= ($1, $2)                   | using holds_created_at_idx | Range: (created_at, id) <= ($1, $2)
+            shipments WHERE truck_id = 1 AND id > 2                    | using shipments_truck_id_idx | Range: truck_id = 1 AND id > 2
+            stops WHERE code IS NULL                                   | using stops_code_key | Key: code IS NULL
+            stops WHERE code IS NULL ORDER BY truck_id LIMIT 1         | using stops_code_key | Key: code IS NULL
+            stops WHERE code IS NULL AND truck_id = 1                  | using stops_pkey     | Key: truck_id = 1
+            stops WHERE code LIKE 'a\\%b_%'                             | using stops_code_key | Range: code ^@ 'a%b'
+            stops WHERE code LIKE $1                                   | using stops_code_key | Range: code ^@
+            holds WHERE created_at > (SELECT eta FROM shipments WHERE id = 1) | Join lookup on holds | Range: created_at >
+            shipments s JOIN stops p ON p.truck_id = s.truck_id AND p.position > s.dock WHERE s.id = 1 | Join lookup on stops | Range: truck_id = shipments.truck_id AND position > shipments.dock
             stops WHERE code = 'x'                                     | using stops_code_key | Key: code =
             """)
     void choosesTheNarrowestAccessPath(String source, String title, String condition) {
@@ -46,6 +55,10 @@ class OptimizerTest {
                 "SELECT * FROM shipments s FULL JOIN holds h ON s.id = h.shipment_id WHERE h.id = $1",
                 "SELECT * FROM held JOIN stops USING (truck_id) WHERE hold_id = $1",
                 "SELECT * FROM held WHERE truck_id = $1",
+                "SELECT * FROM holds h, shipments s WHERE h.created_at BETWEEN s.eta AND s.eta + interval '1 hour' AND s.truck_id = $1",
+                "SELECT * FROM holds h JOIN shipments s ON s.id = h.id OR s.id = h.shipment_id WHERE h.id = $1",
+                "SELECT (SELECT count(*) FROM holds h WHERE h.created_at > s.eta) FROM shipments s WHERE truck_id = $1",
+                "DELETE FROM shipments s WHERE id = $1 AND NOT EXISTS (SELECT FROM holds h WHERE h.created_at > s.eta)",
                 "SELECT * FROM (SELECT truck_id, count(*) FROM shipments GROUP BY 1) t WHERE truck_id = $1",
                 "SELECT * FROM (SELECT id FROM holds UNION SELECT id FROM shipments) t WHERE id = $1",
                 "SELECT (SELECT count(*) FROM holds h WHERE h.shipment_id = s.id) FROM shipments s WHERE truck_id = $1",
@@ -91,6 +104,17 @@ class OptimizerTest {
                 .contains("Range scan on visits using visits_at_idx");
         assertThat(fixture.explainStatement("DELETE FROM visits WHERE localtimestamp > day"))
                 .contains("Range scan on visits using visits_pkey");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM shipments WHERE dock IS NULL ORDER BY truck_id LIMIT 10",
+                "SELECT max(truck_id) FROM shipments WHERE dock IS NULL"
+            })
+    void prefersAnIndexInTheRequestedOrderToANullTest(String text) {
+        fixture.applyDdl("CREATE INDEX ON shipments (dock)");
+        assertThat(fixture.explainStatement(text)).doesNotContain("shipments_dock_idx");
     }
 
     @Test

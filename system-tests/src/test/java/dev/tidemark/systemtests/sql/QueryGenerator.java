@@ -254,7 +254,9 @@ final class QueryGenerator {
                     case 6 ->
                         "%s %sBETWEEN %s AND %s"
                                 .formatted(operand, not, generateIntegerLiteral(), generateIntegerLiteral());
-                    case 7 -> generateText(scope) + " " + choose(operator, not + "LIKE") + " " + generateTextLiteral();
+                    case 7 ->
+                        generateText(scope) + " " + choose(operator, not + "LIKE") + " "
+                                + (isChosen(50) ? generateTextLiteral() : choose("'a%'", "'a_'", "'%b'"));
                     case 8 ->
                         "(%s, %s) %s (%s, %s)"
                                 .formatted(

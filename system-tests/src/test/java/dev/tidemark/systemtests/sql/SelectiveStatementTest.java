@@ -43,6 +43,11 @@ class SelectiveStatementTest {
                     "CREATE INDEX ON shipments (truck_id)",
                     "CREATE TABLE holds (id bigint PRIMARY KEY, shipment_id bigint NOT NULL, priority int NOT NULL)",
                     "CREATE INDEX ON holds (shipment_id)",
+                    "CREATE TABLE parcels (id bigint PRIMARY KEY, depot int NOT NULL, position bigint NOT NULL, code text NOT NULL, owner int)",
+                    "CREATE INDEX ON parcels (depot, position)",
+                    "CREATE INDEX ON parcels (depot)",
+                    "CREATE INDEX ON parcels (code)",
+                    "CREATE INDEX ON parcels (owner)",
                     "CREATE TABLE reroutes (shipment_id bigint, dock int)",
                     "CREATE VIEW held AS SELECT h.id AS hold_id, s.* FROM holds h JOIN shipments s ON s.id = h.shipment_id",
                     "CREATE VIEW loads AS SELECT truck_id, count(*) AS size FROM shipments GROUP BY truck_id")) {
@@ -52,6 +57,9 @@ class SelectiveStatementTest {
                 String series = " FROM generate_series(%d, %d) g"
                         .formatted(first, Math.min(first + LOAD_BATCH_ROW_COUNT, ROW_COUNT) - 1);
                 statement.execute("INSERT INTO shipments SELECT g, g / 20, g % 7, 0" + series);
+                statement.execute(
+                        "INSERT INTO parcels SELECT g, g % 3, g / 3, 'P' || g / 20 || '-' || g, CASE WHEN g >= 100 THEN 1 END"
+                                + series);
                 statement.execute("INSERT INTO holds SELECT g / 10, g, g % 3" + series + " WHERE g % 10 = 0");
             }
         }
@@ -89,6 +97,17 @@ class SelectiveStatementTest {
             LATERAL           | INSERT INTO reroutes SELECT s.id, priority FROM shipments s, LATERAL (SELECT * FROM holds WHERE shipment_id = s.id ORDER BY priority LIMIT 1) h WHERE truck_id = ?
             next page         | INSERT INTO reroutes SELECT id, dock FROM shipments WHERE id > ? ORDER BY id LIMIT 10
             last page         | INSERT INTO reroutes SELECT id, dock FROM shipments ORDER BY id DESC LIMIT 10
+            IS NULL           | UPDATE parcels SET position = position WHERE owner IS NULL
+            LIKE prefix       | UPDATE parcels SET position = position WHERE code LIKE 'P?-%'
+            row comparison    | INSERT INTO reroutes SELECT id, depot FROM parcels WHERE (depot, position) > (1, ?) ORDER BY depot, position LIMIT 10
+            row comparison, descending | INSERT INTO reroutes SELECT id, depot FROM parcels WHERE (depot, id) < (1, ? + 20000) ORDER BY depot DESC, id DESC LIMIT 10
+            expanded row comparison | INSERT INTO reroutes SELECT id, depot FROM parcels WHERE depot > 2 OR depot = 2 AND position > ? ORDER BY depot, position LIMIT 10
+            page of an index key | INSERT INTO reroutes SELECT id, depot FROM parcels WHERE depot = 1 AND id > ? ORDER BY id LIMIT 10
+            range from a subquery | INSERT INTO reroutes SELECT id, dock FROM shipments WHERE id < (SELECT priority + 5 FROM holds WHERE id = ?)
+            range join        | INSERT INTO reroutes SELECT s.id, dock FROM holds h JOIN shipments s ON s.id BETWEEN h.shipment_id AND h.shipment_id + 9 WHERE h.id = ?
+            range within a join key | INSERT INTO reroutes SELECT p.id, depot FROM holds h JOIN parcels p ON p.depot = h.priority AND p.position BETWEEN h.id AND h.id + 9 WHERE h.id = ?
+            correlated range without a key | UPDATE shipments s SET dock = (SELECT count(*) FROM parcels p WHERE p.id > s.id AND p.id < s.id + 9) WHERE truck_id = ?
+            join on an OR     | INSERT INTO reroutes SELECT s.id, dock FROM holds h JOIN shipments s ON s.id = h.id OR s.id = h.shipment_id WHERE h.id = ?
             maximum           | INSERT INTO reroutes SELECT max(truck_id) FROM shipments
             """)
     void readsOnlyWhatItTouches(String shape, String text) throws SQLException {

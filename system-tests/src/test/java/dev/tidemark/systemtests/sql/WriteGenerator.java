@@ -12,8 +12,10 @@ final class WriteGenerator {
             "CREATE TABLE keyed (id int PRIMARY KEY, x int, y bigint, s text)",
             "CREATE INDEX ON keyed (x)",
             "CREATE INDEX ON keyed (y, x)",
+            "CREATE INDEX ON keyed (s)",
             "CREATE TABLE composite (id bigint, x smallint, y int, s varchar(4), PRIMARY KEY (id, x))",
             "CREATE INDEX ON composite (y)",
+            "CREATE INDEX ON composite (y, s)",
             "CREATE TABLE heap (id int, x int, y int DEFAULT 3, s text)",
             "CREATE TABLE constrained (id int PRIMARY KEY, x int UNIQUE, y int NOT NULL DEFAULT 0 CHECK (y <> 6), s text)");
 

@@ -1,0 +1,155 @@
+package dev.tidemark.sql.optimizer;
+
+import com.google.common.collect.Lists;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.EquiCondition;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.view.LinearPlan;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An access path for the right input of a join that depends on the left row, such as the range of
+ * {@code e.at BETWEEN s.departure AND s.arrival}. A pair whose right row lies outside the path neither matches nor fails,
+ * provided that all {@code leftOperands} can be evaluated. The join may therefore hold any superset of the paths' rows.
+ *
+ * @param path its expressions read the left row
+ * @param leftOperands the parts of the conditions that read nothing but the left row
+ * @param join the original join, with a residual that evaluates the conditions behind {@code path} first
+ * @param refinesKeys whether an index also serves the join's keys, which {@code path} narrows further
+ */
+public record CorrelatedAccess(AccessPath path, List<Expression> leftOperands, Plan.Join join, boolean refinesKeys) {
+    /** Returns null unless the right input is a selection that cannot fail, and a path reads less of it than the keys do. */
+    public static @Nullable CorrelatedAccess find(Plan.Join join, Catalog catalog) {
+        if (join.residual() == null || join.kind() == Plan.JoinKind.FULL) {
+            return null;
+        }
+        LinearPlan right = LinearPlan.collapse(join.right());
+        if (!(right.source() instanceof Plan.Scan scan)
+                || Relations.concat(right.conjuncts(), right.outputs()).stream().anyMatch(LinearPlan::canFail)) {
+            return null;
+        }
+        TableDefinition table = catalog.getTable(scan.tableId());
+        List<Integer> keyColumns = join.keys().stream()
+                .map(key -> Expressions.findColumn(right.outputs().get(key.rightColumn())))
+                .toList();
+        boolean refinesKeys = !table.findKeyPrefix(scan.access().getEqualityColumns(), keyColumns)
+                .isEmpty();
+        // Each range is a read of its own, whereas keys are read in batches.
+        return refinesKeys && !hasFewRows(join.left(), catalog)
+                ? null
+                : new Finder(join, right).findAccess(table, refinesKeys);
+    }
+
+    /** Returns whether the statement itself lists the rows of {@code plan}, or their primary keys. */
+    private static boolean hasFewRows(Plan plan, Catalog catalog) {
+        return !Plans.containsNode(plan, node -> switch (node) {
+            case Plan.Scan scan ->
+                !scan.access()
+                        .getEqualityColumns()
+                        .equals(catalog.getTable(scan.tableId()).primaryKey());
+            case Plan.FlatMap _, Plan.Input _, Plan.ViewScan _, Plan.SystemScan _ -> true;
+            default -> false;
+        });
+    }
+
+    /** Presents the conditions to {@link AccessPathSelector} as predicates of the scan, in which left operands are parameters. */
+    private static final class Finder {
+        private final Plan.Join join;
+        private final LinearPlan right;
+        private final int leftWidth;
+        private final BitSet rightIds = new BitSet();
+
+        /** The operand at index {@code i} is the parameter {@code -1 - i}. */
+        private final List<Expression> leftOperands = new ArrayList<>();
+
+        Finder(Plan.Join join, LinearPlan right) {
+            this.join = join;
+            this.right = right;
+            leftWidth = join.left().types().size();
+            rightIds.set(leftWidth, leftWidth + right.outputs().size());
+        }
+
+        @Nullable
+        CorrelatedAccess findAccess(TableDefinition table, boolean refinesKeys) {
+            List<Expression> pair = LinearPlan.createColumns(
+                    Relations.concat(join.left().types(), join.right().types()));
+            List<Expression> keyPredicates = Relations.concat(
+                    Lists.transform(
+                            join.keys(),
+                            key -> toPredicate(new EquiCondition(
+                                            pair.get(leftWidth + key.rightColumn()),
+                                            pair.get(key.leftColumn()),
+                                            key.nullsMatch())
+                                    .toPredicate())),
+                    right.conjuncts());
+            List<Expression> conditions = new ArrayList<>();
+            List<Expression> fallibleConditions = new ArrayList<>();
+            for (Expression condition : Expressions.splitConjuncts(join.residual())) {
+                (LinearPlan.canFail(toPredicate(condition)) ? fallibleConditions : conditions).add(condition);
+            }
+            AccessPathSelector selector = new AccessPathSelector(new Relation.Scan(
+                    table,
+                    Lists.transform(LinearPlan.createColumns(right.source().types()), Column.class::cast)));
+            AccessPathSelector.Read byKeys = selector.selectRead(keyPredicates);
+            AccessPathSelector.Read read = selector.selectRead(
+                    Relations.concat(Relations.mapAll(conditions, this::toPredicate), keyPredicates));
+            if (read.path().equals(byKeys.path())) {
+                return null;
+            }
+            Relations.concat(right.conjuncts(), right.outputs()).forEach(this::addContextCalls);
+            Expression residual = new Expression.Case(
+                    List.of(Expressions.combineConjuncts(conditions)),
+                    List.of(Expressions.combineConjuncts(fallibleConditions)),
+                    Expressions.FALSE);
+            UnaryOperator<Expression> restorer =
+                    node -> node instanceof Expression.Parameter(int index, SqlType _) && index < 0
+                            ? leftOperands.get(-1 - index)
+                            : node;
+            return new CorrelatedAccess(
+                    Plans.mapAccessPath(read.path(), expression -> Expressions.rewrite(expression, restorer)),
+                    List.copyOf(leftOperands),
+                    new Plan.Join(join.kind(), join.left(), join.right(), join.keys(), residual),
+                    refinesKeys);
+        }
+
+        /** A call such as {@code 1 / $1} in the right input fails for all of its rows or for none. */
+        private void addContextCalls(Expression expression) {
+            if (expression instanceof Expression.Call && ColumnSets.readsNoColumn(expression)) {
+                leftOperands.add(expression);
+            } else {
+                Expressions.getChildren(expression).forEach(this::addContextCalls);
+            }
+        }
+
+        /** Rewrites {@code condition}, which reads both inputs, over the columns of the scan. */
+        private Expression toPredicate(Expression condition) {
+            if (condition instanceof Column column && column.index() >= leftWidth) {
+                return right.outputs().get(column.index() - leftWidth);
+            }
+            if (condition instanceof Expression.Constant) {
+                return condition;
+            }
+            if (ColumnSets.readsAny(condition, rightIds)) {
+                return Expressions.mapChildren(condition, this::toPredicate);
+            }
+            if (!leftOperands.contains(condition)) {
+                leftOperands.add(condition);
+            }
+            return new Expression.Parameter(-1 - leftOperands.indexOf(condition), condition.type());
+        }
+    }
+}
