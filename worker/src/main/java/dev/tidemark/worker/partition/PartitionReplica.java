@@ -59,7 +59,8 @@ public final class PartitionReplica implements AutoCloseable {
         if (manifest.partition() != partition) {
             throw new CorruptDataException(path, "it holds partition " + manifest.partition());
         }
-        RunDirectory directory = new RunDirectory(path, manifest.collectRunIds());
+        RunDirectory directory =
+                new RunDirectory(path, manifest.collectRunIds(), () -> pools.getMemtableLimitBytes() / 2);
         try {
             return new PartitionReplica(new ReplicaTasks(directory, pools, new CompletableFuture<>()), manifest);
         } catch (CorruptDataException e) {

@@ -54,7 +54,7 @@ record CheckpointDownload(Transport transport, int partition, Path directory, Bo
     private void copyCheckpoint(NodeAddress peer, CheckpointProtocol.Offered offered) throws IOException {
         Directories.deleteRecursively(directory);
         Files.createDirectories(directory);
-        try (RunDirectory runs = new RunDirectory(directory, Set.of())) {
+        try (RunDirectory runs = new RunDirectory(directory, Set.of(), () -> 0)) {
             for (long runId : offered.manifest().collectRunIds()) {
                 copyRun(peer, offered.lease(), runId);
                 Run run = runs.openRun(runId);

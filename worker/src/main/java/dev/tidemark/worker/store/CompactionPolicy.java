@@ -81,7 +81,7 @@ final class CompactionPolicy {
         return candidates.subList(0, width);
     }
 
-    private static long getWeight(Layer layer) {
+    static long getWeight(Layer layer) {
         return Math.max(MIN_LAYER_BYTES, layer.getByteCount());
     }
 

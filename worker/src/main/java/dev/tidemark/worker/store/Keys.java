@@ -32,21 +32,40 @@ final class Keys {
     }
 
     static int compare(byte[] left, int leftLength, byte[] right, int rightLength) {
+        return compare(left, 0, leftLength, right, 0, rightLength);
+    }
+
+    static int compare(byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
         int commonLength = Math.min(leftLength, rightLength);
-        if (commonLength > 2 * Long.BYTES) {
-            return Arrays.compareUnsigned(left, 0, leftLength, right, 0, rightLength);
-        }
-        // Most keys are a few bytes long, and the vectorized comparison does not recover its setup cost on them.
-        for (int index = 0; index < commonLength; index++) {
-            if (left[index] != right[index]) {
-                return Byte.compareUnsigned(left[index], right[index]);
+        int index = findMismatch(left, leftOffset, right, rightOffset, commonLength);
+        return index == commonLength
+                ? leftLength - rightLength
+                : Byte.compareUnsigned(left[leftOffset + index], right[rightOffset + index]);
+    }
+
+    /**
+     * Returns the number of leading bytes that are equal, up to {@code length}. Most keys are too short to recover the setup
+     * cost of {@link Arrays#mismatch}, so it compares words where the arrays are long enough, and ignores the excess bytes.
+     */
+    static int findMismatch(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
+        int lastWordIndex = Math.min(left.length - leftOffset, right.length - rightOffset) - Long.BYTES;
+        int index = 0;
+        for (; index < length && index <= lastWordIndex; index += Long.BYTES) {
+            long difference = (long) LONGS.get(left, leftOffset + index) ^ (long) LONGS.get(right, rightOffset + index);
+            if (difference != 0) {
+                return Math.min(length, index + Long.numberOfLeadingZeros(difference) / Byte.SIZE);
             }
         }
-        return leftLength - rightLength;
+        while (index < length && left[leftOffset + index] == right[rightOffset + index]) {
+            index++;
+        }
+        return Math.min(length, index);
     }
 
     /** Returns {@code buffer}, or a copy of it that holds at least {@code length} bytes. */
     static byte[] ensureCapacity(byte[] buffer, int length) {
-        return length <= buffer.length ? buffer : Arrays.copyOf(buffer, Math.max(length, 2 * buffer.length));
+        return length <= buffer.length
+                ? buffer
+                : Arrays.copyOf(buffer, Math.max(length + Long.BYTES, 2 * buffer.length));
     }
 }

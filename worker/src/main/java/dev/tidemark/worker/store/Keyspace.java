@@ -18,6 +18,7 @@ public final class Keyspace {
     private final RunDirectory directory;
     private final KeyspaceOptions options;
     private final Set<Layer> mergingLayers = new HashSet<>();
+    private final ScanCostTracker scanCosts = new ScanCostTracker();
     private Memtable memtable;
     /** Newest first. The first layer is the writable memtable. */
     private volatile List<Layer> layers;
@@ -74,9 +75,19 @@ public final class Keyspace {
     }
 
     public RangeScan openScan(long timestamp) {
+        scanCosts.recordScan();
         boolean tracksDeletions = options.kind() instanceof ValueKind.Replacing;
         return new RangeScan(
                 openSnapshot(timestamp), deletedRange, range -> deletedRange = tracksDeletions ? range : null);
+    }
+
+    /** Returns an estimate of the number of keys that the next scan has to sort before it starts. */
+    public int getUnorderedKeyCount() {
+        int keyCount = 0;
+        for (Layer layer : layers) {
+            keyCount += layer instanceof Memtable recent ? recent.getUnorderedKeyCount() : 0;
+        }
+        return keyCount;
     }
 
     /** Sets {@code key} to {@code value}, or deletes it if that is null. Apply thread only. */
@@ -105,10 +116,10 @@ public final class Keyspace {
 
     /** Starts a new memtable and returns the other layers, which are all immutable. Apply thread only. */
     public synchronized List<Layer> sealMemtable() {
-        if (memtable.getEntryCount() > 0) {
-            memtable = new Memtable(options.servesLookUps());
-            spliceLayers(0, 0, List.of(memtable));
-        }
+        // An empty memtable is replaced too, because it would allocate for the load of its predecessor.
+        int replacedCount = memtable.getEntryCount() == 0 ? 1 : 0;
+        memtable = memtable.createSuccessor();
+        spliceLayers(0, replacedCount, List.of(memtable));
         return layers.subList(1, layers.size());
     }
 
@@ -159,21 +170,12 @@ public final class Keyspace {
                 .toList();
         boolean endsWithOldest = candidates.size() == stored.size() && !isBuilding();
         List<Layer> inputs = CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon);
-        if (inputs.isEmpty()) {
-            return null;
+        if (inputs.isEmpty() && mergingLayers.isEmpty()) {
+            inputs = scanCosts.selectInputs(stored);
         }
-        mergingLayers.addAll(inputs);
-        boolean includesOldest = endsWithOldest && inputs.getLast() == stored.getLast();
-        List<Run> inputRuns = inputs.stream()
-                .flatMap(layer -> layer.getRuns().stream())
-                .map(Run::retain)
-                .toList();
-        return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), () -> {
-            if (!dropped) {
-                replaceLayers(inputs, new LayerMerger(directory, options, horizon).merge(inputs, includesOldest));
-            }
-            directory.release(inputRuns);
-        });
+        return inputs.isEmpty()
+                ? null
+                : createCompaction(inputs, endsWithOldest && inputs.getLast() == stored.getLast(), horizon);
     }
 
     /** Returns whether layers have been added so much faster than they are merged that writes should wait. */
@@ -195,6 +197,20 @@ public final class Keyspace {
             start--;
         }
         return current.subList(start, current.size());
+    }
+
+    private Compaction createCompaction(List<Layer> inputs, boolean includesOldest, Horizon horizon) {
+        mergingLayers.addAll(inputs);
+        List<Run> inputRuns = inputs.stream()
+                .flatMap(layer -> layer.getRuns().stream())
+                .map(Run::retain)
+                .toList();
+        return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), () -> {
+            if (!dropped) {
+                replaceLayers(inputs, new LayerMerger(directory, options, horizon).merge(inputs, includesOldest));
+            }
+            directory.release(inputRuns);
+        });
     }
 
     private void discardUnreadableRuns(Horizon horizon) {

@@ -5,18 +5,13 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 
 /**
- * An immutable file of sorted entries, mapped into memory. Any thread may read it while it holds a {@link
+ * Immutable sorted entries, in a mapped file or on the heap. Any thread may read it while it holds a {@link
  * RunDirectory.Pin}.
  *
  * <pre>
@@ -30,17 +25,18 @@ public final class Run {
     static final int FORMAT_VERSION = 2;
     static final Codec<Summary> SUMMARY_CODEC = Codec.of(Summary.class);
 
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-    private static final int INDEX_ENTRY_BYTES = 2 * Long.BYTES;
     private static final int TRAILER_BYTES = Long.BYTES + 3 * Integer.BYTES;
 
     private final long id;
     private final Path file;
-    private final Arena arena;
-    private final MemorySegment contents;
-    private final long indexOffset;
+    private final RunContents contents;
+    private final BlockIndex blockIndex;
     private final long bloomOffset;
+    // Copies from the summary, which save a look-up its cache misses.
+    private final int bloomWordCount;
+    private final long firstKeyPrefix;
+    private final long lastKeyPrefix;
+
     private final Summary summary;
     private final AtomicInteger ownerCount = new AtomicInteger();
     private volatile boolean synced;
@@ -53,45 +49,50 @@ public final class Run {
     public record Summary(
             long entryCount, long tombstoneCount, int blockCount, int bloomWordCount, Bytes firstKey, Bytes lastKey) {}
 
-    private Run(long id, Path file, Arena arena, MemorySegment contents) {
+    /** Takes ownership of {@code contents} and verifies its metadata. Each block is verified whenever it is read. */
+    Run(long id, Path file, RunContents contents) {
         this.id = id;
         this.file = file;
-        this.arena = arena;
         this.contents = contents;
-        long trailerOffset = contents.byteSize() - TRAILER_BYTES;
+        long trailerOffset = contents.getByteCount() - TRAILER_BYTES;
         checkIntegrity(trailerOffset >= 0, "the file is shorter than its trailer");
-        indexOffset = contents.get(LONG, trailerOffset);
-        checkIntegrity(indexOffset >= 0 && indexOffset <= trailerOffset, "the metadata offset is out of range");
-        long checksumOffset = contents.byteSize() - Integer.BYTES;
+        long indexOffset = contents.getLong(trailerOffset);
+        checkIntegrity(
+                indexOffset >= Math.max(0, contents.getByteCount() - Integer.MAX_VALUE) && indexOffset <= trailerOffset,
+                "the metadata offset is out of range");
+        long checksumOffset = contents.getByteCount() - Integer.BYTES;
         CRC32C checksum = new CRC32C();
-        checksum.update(
-                contents.asSlice(indexOffset, checksumOffset - indexOffset).asByteBuffer());
-        checkIntegrity((int) checksum.getValue() == contents.get(INT, checksumOffset), "the metadata checksum differs");
-        int version = contents.get(INT, checksumOffset - Integer.BYTES);
+        checksum.update(contents.getSlice(indexOffset, (int) (checksumOffset - indexOffset)));
+        checkIntegrity((int) checksum.getValue() == contents.getInt(checksumOffset), "the metadata checksum differs");
+        int version = contents.getInt(checksumOffset - Integer.BYTES);
         Verify.verify(
                 version == FORMAT_VERSION, "%s has format version %s; expected %s", file, version, FORMAT_VERSION);
-        int summaryLength = contents.get(INT, trailerOffset + Long.BYTES);
-        summary = SUMMARY_CODEC.decode(
-                contents.asSlice(trailerOffset - summaryLength, summaryLength).toArray(ValueLayout.JAVA_BYTE));
-        bloomOffset = indexOffset + (long) summary.blockCount() * INDEX_ENTRY_BYTES;
+        byte[] encodedSummary = new byte[contents.getInt(trailerOffset + Long.BYTES)];
+        contents.copyBytes(trailerOffset - encodedSummary.length, encodedSummary, encodedSummary.length);
+        summary = SUMMARY_CODEC.decode(encodedSummary);
+        blockIndex = new BlockIndex(contents, indexOffset, summary.blockCount());
+        bloomOffset = indexOffset + (long) summary.blockCount() * BlockIndex.ENTRY_BYTES;
+        bloomWordCount = summary.bloomWordCount();
+        firstKeyPrefix = summary.blockCount() == 0 ? 0 : blockIndex.getPrefix(0);
+        lastKeyPrefix = Keys.getPrefix(
+                summary.lastKey().getArray(), 0, summary.lastKey().getLength());
     }
 
-    /** Maps {@code file} and verifies its metadata. Each block is verified whenever it is read. */
-    @SuppressWarnings("MustBeClosedChecker") // The run owns the arena, and closes it in unmap.
+    /** Maps {@code file}. */
     static Run open(long id, Path file) {
-        Arena arena = Arena.ofShared();
-        Run run = null;
-        try (FileChannel channel = FileChannel.open(file)) {
-            run = new Run(id, file, arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
-            return run;
+        RunContents contents;
+        try {
+            contents = RunContents.Mapped.mapFile(file);
         } catch (NoSuchFileException _) {
             throw new CorruptDataException(file, "the file is missing");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        } finally {
-            if (run == null) {
-                arena.close();
-            }
+        }
+        try {
+            return new Run(id, file, contents);
+        } catch (RuntimeException e) {
+            contents.close();
+            throw e;
         }
     }
 
@@ -100,7 +101,7 @@ public final class Run {
     }
 
     public long getByteCount() {
-        return contents.byteSize();
+        return contents.getByteCount();
     }
 
     public Summary getSummary() {
@@ -118,6 +119,7 @@ public final class Run {
     /** Makes the contents durable. Runs that no checkpoint ever lists are never forced to the disk. */
     public void sync() throws IOException {
         if (!synced) {
+            contents.writeBack(file);
             RecordFile.syncPath(file);
             synced = true;
         }
@@ -136,53 +138,51 @@ public final class Run {
         return remainingCount == 0;
     }
 
-    void unmap() {
-        arena.close();
+    void freeMemory() {
+        contents.close();
     }
 
     boolean mightContain(byte[] key, long keyHash) {
-        byte[] firstKey = summary.firstKey().getArray();
-        if (Keys.compare(key, key.length, firstKey, firstKey.length) < 0 || isAfterLastKey(key, key.length)) {
+        if (Long.compareUnsigned(Keys.getPrefix(key, 0, key.length), firstKeyPrefix) < 0
+                || isAfterLastKey(key, key.length)) {
             return false;
         }
-        if (summary.bloomWordCount() == 0) {
+        if (bloomWordCount == 0) {
             return true;
         }
-        long wordIndex = BloomFilter.getWordIndex(keyHash, summary.bloomWordCount());
+        long wordIndex = BloomFilter.getWordIndex(keyHash, bloomWordCount);
         long mask = BloomFilter.getMask(keyHash);
-        return (contents.get(LONG, bloomOffset + wordIndex * Long.BYTES) & mask) == mask;
+        return (contents.getLong(bloomOffset + wordIndex * Long.BYTES) & mask) == mask;
     }
 
+    /** Returns true for every key if the run is empty. */
     boolean isAfterLastKey(byte[] key, int keyLength) {
+        int comparison = Long.compareUnsigned(Keys.getPrefix(key, 0, keyLength), lastKeyPrefix);
+        if (comparison != 0) {
+            return comparison > 0;
+        }
         byte[] lastKey = summary.lastKey().getArray();
         return summary.blockCount() == 0 || Keys.compare(key, keyLength, lastKey, lastKey.length) > 0;
     }
 
-    /** Returns {@link Keys#getPrefix} of the first key of {@code block}. */
-    long getBlockPrefix(int block) {
-        return contents.get(LONG, indexOffset + (long) block * INDEX_ENTRY_BYTES);
+    BlockIndex getBlockIndex() {
+        return blockIndex;
     }
 
     /** Returns the length of the entries of {@code block}. */
     int getBlockLength(int block) {
-        return (int) (getBlockOffset(block + 1) - getBlockOffset(block)) - Integer.BYTES;
+        return (int) (blockIndex.getOffset(block + 1) - blockIndex.getOffset(block)) - Integer.BYTES;
     }
 
     /** Copies the entries of {@code block} into {@code buffer} or a larger array, verifies them and returns the array. */
     byte[] readBlock(int block, byte[] buffer) {
-        long offset = getBlockOffset(block);
+        long offset = blockIndex.getOffset(block);
         int length = getBlockLength(block);
         byte[] result = length <= buffer.length ? buffer : new byte[length + length / 8];
-        MemorySegment.copy(contents, ValueLayout.JAVA_BYTE, offset, result, 0, length);
+        contents.copyBytes(offset, result, length);
         checkIntegrity(
-                Checksums.compute(result, 0, length) == contents.get(INT, offset + length), "a block checksum differs");
+                Checksums.compute(result, 0, length) == contents.getInt(offset + length), "a block checksum differs");
         return result;
-    }
-
-    private long getBlockOffset(int block) {
-        return block == summary.blockCount()
-                ? indexOffset
-                : contents.get(LONG, indexOffset + (long) block * INDEX_ENTRY_BYTES + Long.BYTES);
     }
 
     private void checkIntegrity(boolean condition, String problem) {

@@ -1,13 +1,14 @@
 package dev.tidemark.worker.store;
 
-import dev.tidemark.core.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the entries of a {@link Run} from a verified copy of one block at a time. */
 final class RunCursor extends Cursor {
     private static final int EARLIER_BLOCK_DISTANCE = 2;
+    private static final int VARINT_BITS = 7;
 
     private final Run run;
+    private final BlockIndex index;
     private final int blockCount;
     private int block = -1;
     private int blockLength;
@@ -16,6 +17,7 @@ final class RunCursor extends Cursor {
 
     RunCursor(Run run) {
         this.run = run;
+        this.index = run.getBlockIndex();
         this.blockCount = run.getSummary().blockCount();
     }
 
@@ -30,6 +32,9 @@ final class RunCursor extends Cursor {
         }
         if (!isAheadInCurrentBlock(targetKey, targetLength, targetTimestamp)) {
             moveToBlock(findBlock(targetKey, targetLength, targetTimestamp));
+        }
+        if (Keys.compare(key, keyLength, targetKey, targetLength) < 0 && !skipSmallerKeys(targetKey, targetLength)) {
+            return false;
         }
         while (compareEntry(targetKey, targetLength, targetTimestamp) < 0) {
             if (!next()) {
@@ -73,30 +78,59 @@ final class RunCursor extends Cursor {
         return hasEntry
                 && compareEntry(targetKey, targetLength, targetTimestamp) < 0
                 && (block + 1 == blockCount
-                        || Long.compareUnsigned(
-                                        Keys.getPrefix(targetKey, 0, targetLength), run.getBlockPrefix(block + 1))
+                        || Long.compareUnsigned(Keys.getPrefix(targetKey, 0, targetLength), index.getPrefix(block + 1))
                                 < 0);
     }
 
     /** Returns the last block that starts before the target, or 0. */
     private int findBlock(byte[] targetKey, int targetLength, long targetTimestamp) {
         long prefix = Keys.getPrefix(targetKey, 0, targetLength);
-        int low = 0;
-        int high = blockCount - 1;
+        int low = index.findBlockBefore(prefix);
+        if (low + 1 >= blockCount || index.getPrefix(low + 1) != prefix) {
+            return low;
+        }
+        // Only their first keys tell apart the blocks that have the target's prefix.
+        int high = prefix == -1 ? blockCount - 1 : index.findBlockBefore(prefix + 1);
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
-            int comparison = Long.compareUnsigned(run.getBlockPrefix(middle), prefix);
-            if (comparison == 0) {
-                moveToBlock(middle);
-                comparison = compareEntry(targetKey, targetLength, targetTimestamp);
-            }
-            if (comparison < 0) {
+            moveToBlock(middle);
+            if (compareEntry(targetKey, targetLength, targetTimestamp) < 0) {
                 low = middle;
             } else {
                 high = middle - 1;
             }
         }
         return low;
+    }
+
+    /**
+     * Moves from a key below the target to the first entry of this block whose key is not, or else to the next block. It
+     * builds none of the keys in between: a key that shares more bytes with its predecessor than the target does is smaller.
+     */
+    private boolean skipSmallerKeys(byte[] targetKey, int targetLength) {
+        int matchedLength = Keys.findMismatch(key, 0, targetKey, 0, Math.min(keyLength, targetLength));
+        while (position < blockLength) {
+            int entryStart = position;
+            int sharedLength = (int) readUnsigned();
+            int suffixLength = (int) readUnsigned();
+            if (sharedLength <= matchedLength) {
+                int commonLength = Math.min(suffixLength, targetLength - sharedLength);
+                int equalLength = Keys.findMismatch(value, position, targetKey, sharedLength, commonLength);
+                matchedLength = sharedLength + equalLength;
+                boolean isSmaller = equalLength == commonLength
+                        ? matchedLength < targetLength
+                        : Byte.compareUnsigned(value[position + equalLength], targetKey[matchedLength]) < 0;
+                if (!isSmaller) {
+                    key = Keys.ensureCapacity(key, sharedLength);
+                    System.arraycopy(targetKey, 0, key, 0, sharedLength);
+                    position = entryStart;
+                    break;
+                }
+            }
+            position += suffixLength;
+            decodeVersion();
+        }
+        return next();
     }
 
     /** Moves to the first entry of {@code newBlock}. */
@@ -121,6 +155,10 @@ final class RunCursor extends Cursor {
         }
         System.arraycopy(value, position, key, sharedLength, suffixLength);
         position += suffixLength;
+        decodeVersion();
+    }
+
+    private void decodeVersion() {
         long zigzag = readUnsigned();
         timestamp += (zigzag >>> 1) ^ -(zigzag & 1);
         valueLength = (int) readUnsigned() - 1;
@@ -128,16 +166,14 @@ final class RunCursor extends Cursor {
         position += Math.max(valueLength, 0);
     }
 
-    /** Reads a varint of {@link ByteWriter}. Nearly all are one byte long, so that case avoids creating a reader. */
+    /** Reads a varint of {@link ByteWriter} from the verified block, without the cost of creating a reader. */
     private long readUnsigned() {
-        byte first = value[position];
-        if (first >= 0) {
-            position++;
-            return first;
+        byte next = value[position++];
+        long result = next & Byte.MAX_VALUE;
+        for (int shift = VARINT_BITS; next < 0; shift += VARINT_BITS) {
+            next = value[position++];
+            result |= (long) (next & Byte.MAX_VALUE) << shift;
         }
-        ByteReader reader = new ByteReader(value, position, blockLength - position);
-        long result = reader.readUnsigned();
-        position = reader.getPosition();
         return result;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.store;
 
+import dev.tidemark.core.codec.ByteWriter;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,8 @@ public final class RunDirectory implements AutoCloseable {
     private static final long CLOSE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Path path;
+    private final LongSupplier maxHeapBytes;
+    private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong lastId = new AtomicLong();
     private final Map<Long, Run> runs = new ConcurrentHashMap<>();
     private final Queue<Run> garbage = new ConcurrentLinkedQueue<>();
@@ -53,9 +57,14 @@ public final class RunDirectory implements AutoCloseable {
         }
     }
 
-    /** Opens the directory {@code path}, and deletes the run files other than those with {@code retainedIds}. */
-    public RunDirectory(Path path, Set<Long> retainedIds) throws IOException {
+    /**
+     * Opens the directory {@code path}, and deletes the run files other than those with {@code retainedIds}.
+     *
+     * @param maxHeapBytes limits the total size of the small runs that are kept on the heap
+     */
+    public RunDirectory(Path path, Set<Long> retainedIds, LongSupplier maxHeapBytes) throws IOException {
         this.path = path;
+        this.maxHeapBytes = maxHeapBytes;
         Set<Path> retainedFiles = retainedIds.stream().map(this::getFile).collect(Collectors.toSet());
         try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*" + SUFFIX)) {
             for (Path file : files) {
@@ -142,8 +151,8 @@ public final class RunDirectory implements AutoCloseable {
                 && retiredPins.getFirst().holderCount.get() == 0) {
             for (Run run : retiredPins.removeFirst().protectedGarbage) {
                 runs.remove(run.getId());
-                run.unmap();
-                Files.delete(getFile(run.getId()));
+                run.freeMemory();
+                Files.deleteIfExists(getFile(run.getId()));
             }
         }
     }
@@ -156,7 +165,7 @@ public final class RunDirectory implements AutoCloseable {
             LockSupport.parkNanos(CLOSE_POLL_NANOS);
         }
         synchronized (this) {
-            runs.values().forEach(Run::unmap);
+            runs.values().forEach(Run::freeMemory);
             runs.clear();
         }
     }
@@ -166,6 +175,20 @@ public final class RunDirectory implements AutoCloseable {
         if (closed) {
             throw new CancellationException(path + " is closed");
         }
+    }
+
+    /** Returns a run on the heap that the caller owns, or null if {@code contents} would exceed the limit. */
+    @Nullable
+    Run tryCreateHeapRun(long id, ByteWriter contents) {
+        int length = contents.getLength();
+        if (heapBytes.addAndGet(length) > maxHeapBytes.getAsLong()) {
+            heapBytes.addAndGet(-length);
+            return null;
+        }
+        var heap = new RunContents.Heap(contents.toByteArray(), () -> heapBytes.addAndGet(-length));
+        Run run = new Run(id, getFile(id), heap);
+        runs.put(id, run);
+        return run.retain();
     }
 
     long allocateId() {

@@ -7,9 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Writes the file of a {@link Run} from entries in cursor order. Not thread-safe. */
+/** Writes a {@link Run} from entries in cursor order. Not thread-safe. */
 final class RunWriter implements AutoCloseable {
     /** A point read copies, verifies and decodes one block, so blocks are small. The index costs 16 bytes for each. */
     private static final int BLOCK_BYTES = 768;
@@ -19,12 +19,14 @@ final class RunWriter implements AutoCloseable {
 
     private final RunDirectory directory;
     private final long id;
-    private final FileChannel channel;
     private final ByteWriter buffer = new ByteWriter(16 * BLOCK_BYTES);
     private final ByteWriter metadata = new ByteWriter(BLOCK_BYTES);
     private final long[] bloomWords;
     private final KeyBuffer previousKey = new KeyBuffer();
     private final long[] pendingHashes = new long[HASH_BATCH_SIZE];
+    /** Null while all output fits the buffer. */
+    private @Nullable FileChannel channel;
+
     private int pendingHashCount;
     private Bytes firstKey = Bytes.EMPTY;
     private long previousTimestamp;
@@ -39,19 +41,13 @@ final class RunWriter implements AutoCloseable {
         this.directory = directory;
         this.id = directory.allocateId();
         this.bloomWords = new long[BloomFilter.getWordCount(bloomKeyCount)];
-        try {
-            channel = FileChannel.open(directory.getFile(id), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** Appends the key and value of {@code entry} with {@code timestamp}. */
     void append(Cursor entry, long timestamp) {
-        int mismatchIndex = entryCount == 0
-                ? 0
-                : Arrays.mismatch(previousKey.array, 0, previousKey.length, entry.key, 0, entry.keyLength);
-        int sharedLength = mismatchIndex < 0 ? entry.keyLength : mismatchIndex;
+        int sharedLength =
+                Keys.findMismatch(previousKey.array, 0, entry.key, 0, Math.min(previousKey.length, entry.keyLength));
+        boolean isNewKey = entryCount == 0 || sharedLength < entry.keyLength;
         if (buffer.getLength() == blockStart) {
             startBlock(entry);
             sharedLength = 0;
@@ -64,7 +60,7 @@ final class RunWriter implements AutoCloseable {
         if (entry.valueLength > 0) {
             buffer.writeRaw(entry.value, entry.valueOffset, entry.valueLength);
         }
-        if (mismatchIndex >= 0) {
+        if (isNewKey) {
             addKey(entry);
         }
         tombstoneCount += entry.isTombstone() ? 1 : 0;
@@ -79,12 +75,11 @@ final class RunWriter implements AutoCloseable {
         return entryCount > 0 && previousKey.matches(entry);
     }
 
-    /** Completes the file and returns its run, which the caller owns. */
+    /** Completes the run, which the caller owns. */
     Run finish() {
         if (buffer.getLength() > blockStart) {
             finishBlock();
         }
-        writeBuffer(buffer);
         addPendingHashes();
         for (long word : bloomWords) {
             metadata.writeFixedLong(word);
@@ -93,10 +88,19 @@ final class RunWriter implements AutoCloseable {
         byte[] summary = Run.SUMMARY_CODEC.encode(
                 new Run.Summary(entryCount, tombstoneCount, blockCount, bloomWords.length, firstKey, lastKey));
         metadata.writeRaw(summary, 0, summary.length);
-        metadata.writeFixedLong(writtenBytes);
+        metadata.writeFixedLong(writtenBytes + buffer.getLength());
         metadata.writeFixedInt(summary.length);
         metadata.writeFixedInt(Run.FORMAT_VERSION);
         metadata.writeFixedInt(Checksums.compute(metadata.getArray(), 0, metadata.getLength()));
+        if (channel == null && buffer.getLength() + metadata.getLength() <= WRITE_BYTES) {
+            buffer.writeRaw(metadata.getArray(), 0, metadata.getLength());
+            metadata.reset();
+            Run run = directory.tryCreateHeapRun(id, buffer);
+            if (run != null) {
+                return run;
+            }
+        }
+        writeBuffer(buffer);
         writeBuffer(metadata);
         return directory.openRun(id);
     }
@@ -104,7 +108,9 @@ final class RunWriter implements AutoCloseable {
     @Override
     public void close() {
         try {
-            channel.close();
+            if (channel != null) {
+                channel.close();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -149,6 +155,10 @@ final class RunWriter implements AutoCloseable {
 
     private void writeBuffer(ByteWriter source) {
         try {
+            if (channel == null) {
+                channel = FileChannel.open(
+                        directory.getFile(id), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+            }
             // The channel stages each write in a cached direct buffer of the same size, so writes are bounded.
             for (int offset = 0; offset < source.getLength(); ) {
                 int length = Math.min(WRITE_BYTES, source.getLength() - offset);

@@ -35,7 +35,7 @@ final class SortedRunRowStore implements RowStore {
     private long timestamp;
 
     SortedRunRowStore(Path path) throws IOException {
-        directory = new RunDirectory(path, Set.of());
+        directory = new RunDirectory(path, Set.of(), () -> 32 << 20);
         keyspace = new Keyspace(directory, OPTIONS, List.of(), 0);
     }
 

@@ -10,7 +10,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemtableTest {
     private static final int KEY_COUNT = 5_000;
@@ -18,9 +19,10 @@ class MemtableTest {
     private static final int KEY_STEP = 2_357;
 
     /** Write {@code t} sets a key that follows from {@code t}, so a reader can compute the state at any timestamp. */
-    @Test
-    void concurrentReadersSeeEveryPublishedVersionWhileArraysGrow() {
-        Memtable memtable = new Memtable(true);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void concurrentReadersSeeEveryPublishedVersionWhileArraysGrow(boolean hasHashTable) {
+        Memtable memtable = new Memtable(hasHashTable);
         AtomicLong published = new AtomicLong();
         CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
             for (long timestamp = 1; timestamp <= WRITE_COUNT; timestamp++) {

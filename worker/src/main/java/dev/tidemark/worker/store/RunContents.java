@@ -1,0 +1,141 @@
+package dev.tidemark.worker.store;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.locks.LockSupport;
+
+/** The bytes of a {@link Run}. Numbers are big-endian. */
+sealed interface RunContents {
+    long getByteCount();
+
+    long getLong(long offset);
+
+    int getInt(long offset);
+
+    /** Copies {@code length} bytes to the start of {@code target}. */
+    void copyBytes(long offset, byte[] target, int length);
+
+    ByteBuffer getSlice(long offset, int length);
+
+    /** Passes the bytes to the operating system or the disk, so that a sync of {@code file} makes them durable. */
+    void writeBack(Path file) throws IOException;
+
+    /** Frees the memory. No thread may read afterwards. */
+    void close();
+
+    /** A small run. It needs no file until a checkpoint lists it, and no mapping, whose removal interrupts every thread. */
+    final class Heap implements RunContents {
+        private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+        private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+        private final byte[] array;
+        private final Runnable releaseMemory;
+
+        Heap(byte[] array, Runnable releaseMemory) {
+            this.array = array;
+            this.releaseMemory = releaseMemory;
+        }
+
+        @Override
+        public long getByteCount() {
+            return array.length;
+        }
+
+        @Override
+        public long getLong(long offset) {
+            return (long) LONGS.get(array, (int) offset);
+        }
+
+        @Override
+        public int getInt(long offset) {
+            return (int) INTS.get(array, (int) offset);
+        }
+
+        @Override
+        public void copyBytes(long offset, byte[] target, int length) {
+            System.arraycopy(array, (int) offset, target, 0, length);
+        }
+
+        @Override
+        public ByteBuffer getSlice(long offset, int length) {
+            return ByteBuffer.wrap(array, (int) offset, length);
+        }
+
+        @Override
+        public void writeBack(Path file) throws IOException {
+            Files.write(file, array);
+        }
+
+        @Override
+        public void close() {
+            releaseMemory.run();
+        }
+    }
+
+    /** A memory-mapped file. */
+    record Mapped(Arena arena, MemorySegment segment) implements RunContents {
+        private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+        private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+        /** A sync of the log waits for all that is queued at the disk, so a large file is written back in slices. */
+        private static final long WRITE_BACK_BYTES = 1 << 20;
+
+        private static final long WRITE_BACK_PAUSE_NANOS = 500_000;
+
+        @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
+        static Mapped mapFile(Path file) throws IOException {
+            // Linux ignores a request to write back the mapping of a file that was not opened for writing.
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                Arena arena = Arena.ofShared();
+                return new Mapped(arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+            }
+        }
+
+        @Override
+        public long getByteCount() {
+            return segment.byteSize();
+        }
+
+        @Override
+        public long getLong(long offset) {
+            return segment.get(LONG, offset);
+        }
+
+        @Override
+        public int getInt(long offset) {
+            return segment.get(INT, offset);
+        }
+
+        @Override
+        public void copyBytes(long offset, byte[] target, int length) {
+            MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+        }
+
+        @Override
+        public ByteBuffer getSlice(long offset, int length) {
+            return segment.asSlice(offset, length).asByteBuffer();
+        }
+
+        @Override
+        public void writeBack(Path file) {
+            for (long offset = 0; offset + WRITE_BACK_BYTES < segment.byteSize(); offset += WRITE_BACK_BYTES) {
+                segment.asSlice(offset, WRITE_BACK_BYTES).force();
+                LockSupport.parkNanos(WRITE_BACK_PAUSE_NANOS);
+            }
+        }
+
+        @Override
+        public void close() {
+            arena.close();
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package dev.tidemark.worker.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.codec.KeyCodec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KeyspaceTest {
+    private static final KeyspaceOptions OPTIONS =
+            new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
+    private static final int MAX_HEAP_BYTES = 200 << 10;
+    /** Few distinct bytes, with both extremes, make shared prefixes and keys that are prefixes of others common. */
+    private static final byte[] KEY_BYTES = {0, 1, Byte.MIN_VALUE, -1};
+
+    private final Random random = new Random(1);
+    private RunDirectory directory;
+    private Keyspace keyspace;
+    private long timestamp;
+
+    @BeforeEach
+    void openKeyspace(@TempDir Path path) throws IOException {
+        directory = new RunDirectory(path, Set.of(), () -> MAX_HEAP_BYTES);
+        keyspace = new Keyspace(directory, OPTIONS, List.of(), 0);
+    }
+
+    @AfterEach
+    void closeDirectory() {
+        directory.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "300, 0", "3000, 0", "30000, 0", "30000, 5", "3000, 9"})
+    void seeksInRunMatchSortedMap(int writeCount, int commonPrefixLength) {
+        NavigableMap<Bytes, byte[]> expected = new TreeMap<>();
+        for (int count = 0; count < writeCount; count++) {
+            byte[] key = drawKey(commonPrefixLength);
+            byte[] value = new byte[random.nextInt(40)];
+            random.nextBytes(value);
+            keyspace.put(key, ++timestamp, value);
+            expected.put(Bytes.wrap(key), value);
+        }
+        flushMemtable();
+
+        Snapshot snapshot = keyspace.openSnapshot(timestamp);
+        Cursor cursor = snapshot.openCursor();
+        for (int count = 0; count < 5_000; count++) {
+            byte[] key = drawKey(random.nextInt(10) == 0 ? 0 : commonPrefixLength);
+            Map.Entry<Bytes, byte[]> ceiling = expected.ceilingEntry(Bytes.wrap(key));
+            assertThat(snapshot.get(key)).isEqualTo(expected.get(Bytes.wrap(key)));
+            assertThat(cursor.seek(key) ? Bytes.wrap(cursor.copyKey()) : null)
+                    .isEqualTo(ceiling == null ? null : ceiling.getKey());
+        }
+    }
+
+    @Test
+    void concurrentScansSortEachKeyOnce() {
+        for (int round = 1; round <= 20; round++) {
+            putNewRows(500);
+            int rowCount = 500 * round;
+            assertThat(keyspace.getUnorderedKeyCount()).isEqualTo(500);
+
+            List<CompletableFuture<Integer>> scans = IntStream.range(0, 3)
+                    .mapToObj(_ -> CompletableFuture.supplyAsync(this::countRows, Thread.ofPlatform()::start))
+                    .toList();
+
+            assertThat(scans).extracting(CompletableFuture::join).containsOnly(rowCount);
+        }
+    }
+
+    @Test
+    void smallRunsHaveNoFileUntilTheyAreSyncedOrExceedTheHeapLimit() throws IOException {
+        putNewRows(10_000);
+        Run first = flushMemtable().newest();
+        putNewRows(10_000);
+        Run second = flushMemtable().newest();
+
+        assertThat(first.getByteCount()).isBetween(MAX_HEAP_BYTES / 2L, (long) MAX_HEAP_BYTES);
+        assertThat(directory.getFile(first.getId())).doesNotExist();
+        assertThat(directory.getFile(second.getId())).exists();
+        first.sync();
+        try (RunDirectory reopened = new RunDirectory(directory.getPath(), Set.of(first.getId()), () -> 0)) {
+            Run stored = reopened.openRun(first.getId());
+            stored.verifyBlocks();
+            assertThat(stored.getSummary()).isEqualTo(first.getSummary());
+        }
+    }
+
+    @Test
+    void scansCauseMergesInProportionToTheirNumber() {
+        for (int rowCount : List.of(100_000, 100, 100)) {
+            putNewRows(rowCount);
+            flushMemtable();
+        }
+
+        assertThat(countLayersAfterScans(10)).isEqualTo(3);
+        assertThat(countLayersAfterScans(1_000)).isEqualTo(2);
+        assertThat(countLayersAfterScans(20_000)).isEqualTo(1);
+        assertThat(countRows()).isEqualTo(100_200);
+    }
+
+    private int countLayersAfterScans(int scanCount) {
+        for (int count = 0; count < scanCount; count++) {
+            keyspace.openScan(timestamp).close();
+        }
+        Keyspace.Compaction merge = keyspace.planCompaction(Horizon.INITIAL);
+        if (merge != null) {
+            merge.task().run();
+        }
+        return keyspace.getLayers().size() - 1;
+    }
+
+    private void putNewRows(int rowCount) {
+        for (int count = 0; count < rowCount; count++) {
+            timestamp++;
+            keyspace.put(KeyCodec.encode(timestamp * 7_919 % 1_000_003).getArray(), timestamp, new byte[4]);
+        }
+    }
+
+    private int countRows() {
+        int rowCount = 0;
+        Cursor cursor = keyspace.openSnapshot(timestamp).openCursor();
+        for (boolean found = cursor.seek(new byte[0]); found; found = cursor.next()) {
+            rowCount++;
+        }
+        return rowCount;
+    }
+
+    private RunLayer flushMemtable() {
+        return keyspace.flushMemtable((Memtable) keyspace.sealMemtable().getFirst(), Horizon.INITIAL);
+    }
+
+    private byte[] drawKey(int commonPrefixLength) {
+        byte[] key = new byte[commonPrefixLength + random.nextInt(14)];
+        Arrays.fill(key, (byte) -1);
+        for (int index = commonPrefixLength; index < key.length; index++) {
+            key[index] = KEY_BYTES[random.nextInt(KEY_BYTES.length)];
+        }
+        return key;
+    }
+}
