@@ -135,6 +135,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
             adoptNewestTopology();
             reconcileSupervisors();
             waiters.expireWaiters();
+            reads.samplePageFaults();
             checkpointServer.expireLeases();
             for (PartitionReplica replica : listOpenReplicas()) {
                 replica.runMaintenance();

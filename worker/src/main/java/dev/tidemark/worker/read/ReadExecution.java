@@ -1,7 +1,6 @@
 package dev.tidemark.worker.read;
 
 import dev.tidemark.commit.change.ChunkEncoder;
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -18,19 +17,32 @@ import org.jspecify.annotations.Nullable;
 final class ReadExecution {
     /** Bounds the time that a write with expensive expressions adds to a page. */
     private static final long EVALUATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** Sorting this many keys of a memtable takes about as long as an inline slice. */
+    private static final int MAX_INLINE_SORTED_KEY_COUNT = 1024;
 
     private final ReplicaLookup replicas;
     private final WorkerProtocol.ReadRequest request;
     private final Page page;
     private final ReadPathSelector pathSelector;
     private final Deque<WorkerProtocol.PartitionCursor> unfinished;
+    private boolean isInline;
+    private boolean needsLongSort;
 
     ReadExecution(ReplicaLookup replicas, WorkerProtocol.ReadRequest request) {
         this.replicas = replicas;
         this.request = request;
         this.page = new Page(request);
-        this.pathSelector = new ReadPathSelector(request.spec());
+        this.pathSelector = new ReadPathSelector(request.spec(), replicas.getPartitionCount());
         this.unfinished = new ArrayDeque<>(request.partitions());
+    }
+
+    /** Like {@link #runTimeSlice}, but stops before a partition whose scan would begin with a long sort. */
+    boolean runInlineSlice(long durationNanos) {
+        isInline = true;
+        boolean isComplete = runTimeSlice(durationNanos);
+        isInline = false;
+        needsLongSort = false;
+        return isComplete;
     }
 
     /** Reads for about {@code durationNanos}, and returns whether more time would add nothing to the page. */
@@ -45,6 +57,10 @@ final class ReadExecution {
                     oldestTimestamp,
                     request.timestamp(),
                     replica -> readPartition(replica, PageToken.decode(cursor.token())));
+            if (needsLongSort) {
+                unfinished.addFirst(cursor);
+                return false;
+            }
             if (next != null) {
                 unfinished.addFirst(new WorkerProtocol.PartitionCursor(cursor.partition(), next.encode()));
             }
@@ -72,7 +88,11 @@ final class ReadExecution {
         }
         Long afterTimestamp = request.afterTimestamp();
         if (afterTimestamp == null) {
-            return new SnapshotReader(table, selectPath(replica, table, request.timestamp(), token), page).read(token);
+            ReadPath path = selectPath(replica, table, request.timestamp(), token);
+            needsLongSort = isInline
+                    && !path.isPointLookUp()
+                    && path.source().getKeyspace().getUnorderedKeyCount() > MAX_INLINE_SORTED_KEY_COUNT;
+            return needsLongSort ? token : new SnapshotReader(table, path, page).read(token);
         }
         if (token == null ? !request.withTimestamps() : token.keyspaceId() != table.getHistoryId()) {
             ReadPath path = selectPath(replica, table, afterTimestamp, token);
@@ -86,9 +106,7 @@ final class ReadExecution {
 
     private ReadPath selectPath(
             PartitionReplica replica, StoredTable table, long timestamp, @Nullable PageToken token) {
-        int partitionCount = replicas.getPartitionCount();
-        ReadPath path = pathSelector.selectPath(
-                table, timestamp, token, key -> Topology.getPartition(key, partitionCount) == replica.getPartition());
+        ReadPath path = pathSelector.selectPath(table, replica.getPartition(), timestamp, token);
         if (path == null) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,

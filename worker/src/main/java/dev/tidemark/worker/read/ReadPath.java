@@ -18,4 +18,9 @@ record ReadPath(
         List<KeyRange> ranges,
         boolean isPointLookUp,
         boolean coversCondition,
-        @Nullable OrderMatch order) {}
+        @Nullable OrderMatch order) {
+    /** Returns this path through the same table, index or accumulation of another partition. */
+    ReadPath replaceSource(DeltaTarget newSource) {
+        return new ReadPath(newSource, ranges, isPointLookUp, coversCondition, order);
+    }
+}

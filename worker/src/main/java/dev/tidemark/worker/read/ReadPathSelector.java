@@ -1,5 +1,6 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Limits;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -9,23 +10,28 @@ import dev.tidemark.worker.table.DeltaTarget;
 import dev.tidemark.worker.table.LocalAggregate;
 import dev.tidemark.worker.table.SecondaryIndex;
 import dev.tidemark.worker.table.StoredTable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the {@link ReadPath} of one request for each partition. It sorts the keys of the request once. Not thread-safe. */
+/** Chooses the {@link ReadPath} of one request for each partition. It converts the keys of the request once. Not thread-safe. */
 final class ReadPathSelector {
     private final ReadSpec spec;
     private final ReadSpec.@Nullable StoredAccumulation stored;
-    private @Nullable KeyCondition convertedCondition;
-    private List<KeyRange> convertedRanges = List.of();
+    private final int partitionCount;
+    private final Int2ObjectMap<List<Bytes>> keysByPartition = new Int2ObjectOpenHashMap<>(1);
+    /** The path through each source, by its id, in the first partition that considered it. */
+    private final Int2ObjectMap<ReadPath> paths = new Int2ObjectArrayMap<>();
 
-    ReadPathSelector(ReadSpec spec) {
+    ReadPathSelector(ReadSpec spec, int partitionCount) {
         this.spec = spec;
+        this.partitionCount = partitionCount;
         this.stored = findStoredAccumulation(spec);
     }
 
@@ -37,14 +43,14 @@ final class ReadPathSelector {
      * Returns the best path that is complete at {@code timestamp}.
      *
      * @param token restricts the choice to its keyspace, in which case the result may be null
-     * @param isLocalKey tests whether a primary key belongs to the partition
      */
     @Nullable
-    ReadPath selectPath(StoredTable table, long timestamp, @Nullable PageToken token, Predicate<Bytes> isLocalKey) {
+    ReadPath selectPath(StoredTable table, int partition, long timestamp, @Nullable PageToken token) {
         TableDefinition definition = table.getDefinition();
         if (spec.condition() instanceof KeyCondition.Equal equal
                 && equal.columns().equals(definition.primaryKey())) {
-            return new ReadPath(table, createPrefixRanges(equal.keys(), isLocalKey), true, true, null);
+            return new ReadPath(
+                    table, createPrefixRanges(listPartitionKeys(equal.keys(), partition)), true, true, null);
         }
         ReadPath best = null;
         for (DeltaTarget source : table.getDeltaTargets()) {
@@ -53,12 +59,12 @@ final class ReadPathSelector {
                 continue;
             }
             if (!(source instanceof LocalAggregate aggregate)) {
-                ReadPath candidate = createRowPath(definition, source);
-                best = best == null || getRank(candidate) > getRank(best) ? candidate : best;
+                ReadPath candidate = paths.computeIfAbsent(source.getId(), _ -> createRowPath(definition, source));
+                best = best == null || getRank(candidate) > getRank(best) ? candidate.replaceSource(source) : best;
             } else if (stored != null && stored.accumulationId() == aggregate.getId()) {
-                List<Integer> keyColumns =
-                        IntStream.range(0, aggregate.getKeyWidth()).boxed().toList();
-                return createPath(source, keyColumns, stored.condition(), null);
+                KeyCondition condition = stored.condition();
+                return paths.computeIfAbsent(source.getId(), _ -> createAggregatePath(aggregate, condition))
+                        .replaceSource(source);
             }
         }
         return best;
@@ -79,23 +85,35 @@ final class ReadPathSelector {
         return createPath(source, keyColumns, spec.condition(), order);
     }
 
-    private ReadPath createPath(
+    private static ReadPath createAggregatePath(LocalAggregate aggregate, KeyCondition condition) {
+        return createPath(
+                aggregate, IntStream.range(0, aggregate.getKeyWidth()).boxed().toList(), condition, null);
+    }
+
+    private static ReadPath createPath(
             DeltaTarget source, List<Integer> keyColumns, KeyCondition condition, @Nullable OrderMatch order) {
         boolean coversCondition = covers(keyColumns, condition);
         return new ReadPath(
                 source, coversCondition ? getRanges(condition) : List.of(KeyRange.ALL), false, coversCondition, order);
     }
 
-    private List<KeyRange> getRanges(KeyCondition condition) {
-        if (condition != convertedCondition) {
-            convertedCondition = condition;
-            convertedRanges = switch (condition) {
-                case KeyCondition.All _ -> List.of(KeyRange.ALL);
-                case KeyCondition.Equal equal -> createPrefixRanges(equal.keys(), _ -> true);
-                case KeyCondition.Range range -> List.of(new KeyRange(range.lower(), range.upper()));
-            };
+    private static List<KeyRange> getRanges(KeyCondition condition) {
+        return switch (condition) {
+            case KeyCondition.All _ -> List.of(KeyRange.ALL);
+            case KeyCondition.Equal equal -> createPrefixRanges(new ArrayList<>(equal.keys()));
+            case KeyCondition.Range range -> List.of(new KeyRange(range.lower(), range.upper()));
+        };
+    }
+
+    private List<Bytes> listPartitionKeys(Set<Bytes> primaryKeys, int partition) {
+        if (keysByPartition.isEmpty()) {
+            for (Bytes key : primaryKeys) {
+                keysByPartition
+                        .computeIfAbsent(Topology.getPartition(key, partitionCount), _ -> new ArrayList<>(1))
+                        .add(key);
+            }
         }
-        return convertedRanges;
+        return keysByPartition.getOrDefault(partition, Collections.emptyList());
     }
 
     /** Prefers a path that covers the condition, and then one that is ordered. Ties go to the table, which comes first. */
@@ -117,16 +135,11 @@ final class ReadPathSelector {
         };
     }
 
-    private static List<KeyRange> createPrefixRanges(Set<Bytes> keys, Predicate<Bytes> isIncluded) {
-        List<Bytes> included = new ArrayList<>();
-        for (Bytes key : keys) {
-            if (isIncluded.test(key)) {
-                included.add(key);
-            }
-        }
-        Collections.sort(included);
-        List<KeyRange> ranges = new ArrayList<>(included.size());
-        included.forEach(key -> ranges.add(KeyRange.ofPrefix(key)));
+    /** Sorts {@code keys}. */
+    private static List<KeyRange> createPrefixRanges(List<Bytes> keys) {
+        Collections.sort(keys);
+        List<KeyRange> ranges = new ArrayList<>(keys.size());
+        keys.forEach(key -> ranges.add(KeyRange.ofPrefix(key)));
         return ranges;
     }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.dataflow.source.KeyCondition;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +32,7 @@ public final class ReadService implements AutoCloseable {
 
     private final ReplicaLookup replicas;
     private final FrontierWaiters waiters;
+    private final PageFaultMonitor pageFaults;
     private final ExecutorService lookUpPool;
     private final ExecutorService scanPool;
     private final Counter readCounter;
@@ -37,6 +40,16 @@ public final class ReadService implements AutoCloseable {
     private final Counter refusalCounter;
 
     public ReadService(ReplicaLookup replicas, FrontierWaiters waiters, int threadCount, MeterRegistry meters) {
+        this(replicas, waiters, threadCount, meters, PageFaultMonitor::readProcessFaultCount);
+    }
+
+    ReadService(
+            ReplicaLookup replicas,
+            FrontierWaiters waiters,
+            int threadCount,
+            MeterRegistry meters,
+            LongSupplier faultCounter) {
+        this.pageFaults = new PageFaultMonitor(faultCounter);
         this.replicas = replicas;
         this.waiters = waiters;
         this.lookUpPool = createPool("worker-look-up-", Math.max(2, threadCount));
@@ -44,6 +57,8 @@ public final class ReadService implements AutoCloseable {
         this.readCounter = meters.counter("tidemark.worker.reads");
         this.scannedRowCounter = meters.counter("tidemark.worker.rows.scanned");
         this.refusalCounter = meters.counter("tidemark.worker.reads.refused");
+        FunctionCounter.builder("tidemark.worker.page.faults", faultCounter, LongSupplier::getAsLong)
+                .register(meters);
     }
 
     /** Handles {@link WorkerProtocol#READ} without blocking. */
@@ -88,6 +103,11 @@ public final class ReadService implements AutoCloseable {
         return response;
     }
 
+    /** Moves all reads to the pools while data is not cached. One thread calls it about ten times per second. */
+    public void samplePageFaults() {
+        pageFaults.takeSample();
+    }
+
     @Override
     public void close() {
         lookUpPool.close();
@@ -102,7 +122,8 @@ public final class ReadService implements AutoCloseable {
         int keyCount = request.spec().condition() instanceof KeyCondition.Equal equal
                 ? equal.keys().size()
                 : 0;
-        if (isFirstPage && keyCount <= MAX_INLINE_KEY_COUNT && execution.runTimeSlice(INLINE_SLICE_NANOS)) {
+        boolean startsInline = isFirstPage && keyCount <= MAX_INLINE_KEY_COUNT && !pageFaults.isDiskAccessLikely();
+        if (startsInline && execution.runInlineSlice(INLINE_SLICE_NANOS)) {
             completeRead(execution, response);
             return;
         }

@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The only partition of a cluster, in a temporary directory, driven by the test thread. */
-final class TestReplica implements ReplicaLookup, AutoCloseable {
+class TestReplica implements ReplicaLookup, AutoCloseable {
     private final BackgroundPools pools = new BackgroundPools(2, 64 << 20);
     private final Path directory = Files.createTempDirectory("tidemark-replica");
     private PartitionReplica replica = PartitionReplica.open(0, directory, pools);

@@ -1,0 +1,92 @@
+package dev.tidemark.worker.read;
+
+import static dev.tidemark.worker.TestSchema.ITEMS_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.worker.TestLog;
+import dev.tidemark.worker.TestSchema;
+import dev.tidemark.worker.partition.PartitionReplica;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks which reads leave the thread that received them. */
+class ReadServiceTest {
+    private static final int ROW_COUNT = 5_000;
+    private static final Bytes KEY = KeyCodec.encode(42L);
+
+    private final TestLog log = new TestLog(1);
+    private final AtomicLong faultCount = new AtomicLong();
+    private TestReplica replica;
+    private ReadService reads;
+    private volatile Thread lastReader;
+
+    @BeforeEach
+    void loadItems() throws IOException {
+        replica = new TestReplica() {
+            @Override
+            public PartitionReplica findServingReplica(int partition) {
+                lastReader = Thread.currentThread();
+                return getReplica();
+            }
+        };
+        log.appendEntry(TestSchema.createCatalogChange(TestSchema.defineIndexedItems(TestSchema.AMOUNT)));
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(0, ROW_COUNT));
+        FrontierWaiters waiters = new FrontierWaiters();
+        waiters.setFrontier(log.appendEntry());
+        log.applyTo(replica.getReplica());
+        reads = new ReadService(replica, waiters, 1, new SimpleMeterRegistry(), faultCount::get);
+    }
+
+    @AfterEach
+    void closeReplica() throws IOException {
+        reads.close();
+        replica.close();
+    }
+
+    @Test
+    void lookUpsMoveToPoolWhilePageFaultsAreFrequent() {
+        var condition = new KeyCondition.Equal(List.of(TestSchema.ID), Set.of(KEY));
+        faultCount.addAndGet(1);
+        reads.samplePageFaults();
+        assertThat(isReadInline(condition)).isTrue();
+
+        faultCount.addAndGet(100);
+        reads.samplePageFaults();
+        reads.samplePageFaults();
+        assertThat(isReadInline(condition)).isFalse();
+
+        for (int count = 0; count < 100; count++) {
+            reads.samplePageFaults();
+        }
+        assertThat(isReadInline(condition)).isTrue();
+    }
+
+    @Test
+    void onlyTheScanThatSortsTheMemtableMovesToPool() {
+        var condition = new KeyCondition.Range(List.of(TestSchema.ID), KEY, KeyCodec.getPrefixEnd(KEY));
+
+        assertThat(isReadInline(condition)).isFalse();
+        assertThat(isReadInline(condition)).isTrue();
+    }
+
+    private boolean isReadInline(KeyCondition condition) {
+        var cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
+        var request = new WorkerProtocol.ReadRequest(
+                ReadSpec.of(ITEMS_ID, condition), cursors, null, log.getLastTimestamp(), false, 0);
+        var rows = (WorkerProtocol.Rows) reads.read(request).join();
+        assertThat(rows.updates()).containsExactly(new Update(TestSchema.createItem(42), 1));
+        return lastReader == Thread.currentThread();
+    }
+}
