@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -61,7 +63,7 @@ final class Placement {
             placement.addMissingReplica(partition);
         }
         if (placement.isSettled()) {
-            placement.startBalancingMove();
+            placement.findGroups().ifPresentOrElse(WorkerGroups::startMove, placement::startBalancingMove);
         }
         return placement.replicas.stream().map(List::copyOf).toList();
     }
@@ -77,11 +79,17 @@ final class Placement {
         List<Integer> hosts = replicas.get(partition);
         List<Integer> servingHosts =
                 hosts.stream().filter(nodeId -> isUsable(nodeId, partition)).toList();
-        if (servingHosts.size() < replicationFactor) {
+        if (hosts.size() <= replicationFactor || servingHosts.size() < replicationFactor) {
             return;
         }
         hosts.retainAll(eligibleWorkers);
-        if (servingHosts.size() > replicationFactor) {
+        Set<Integer> destination =
+                findGroups().flatMap(groups -> groups.findDestination(hosts)).orElse(null);
+        if (destination != null) {
+            if (servingHosts.containsAll(destination)) {
+                hosts.retainAll(destination);
+            }
+        } else if (servingHosts.size() > replicationFactor) {
             hosts.remove(Collections.max(servingHosts, Comparator.comparingLong(this::countReplicas)));
         }
     }
@@ -107,6 +115,16 @@ final class Placement {
                     .findFirst()
                     .ifPresent(hosts -> hosts.add(workers.getFirst()));
         }
+    }
+
+    /** Returns the groups if the workers can be divided into them evenly, and all are live. */
+    private Optional<WorkerGroups> findGroups() {
+        boolean formsGroups = !eligibleWorkers.isEmpty()
+                && eligibleWorkers.size() % replicationFactor == 0
+                && eligibleWorkers.stream().allMatch(health::isLive);
+        return formsGroups
+                ? Optional.of(new WorkerGroups(eligibleWorkers, replicationFactor, replicas))
+                : Optional.empty();
     }
 
     private boolean isSettled() {

@@ -52,6 +52,22 @@ class ClusterControllerTest {
     }
 
     @Test
+    void formsGroupsAfterWorkersJoinOneByOneAndAfterOneReturns() {
+        SimulatedCluster cluster = startCluster(3, 3);
+        for (int count = 0; count < 3; count++) {
+            cluster.addNode(EnumSet.of(Role.WORKER));
+            cluster.runFor(SETTLE_TIME);
+        }
+        assertTwoGroups(cluster);
+
+        cluster.nodes.get(5).running = false;
+        cluster.runFor(SimulatedCluster.DOWN_TIMEOUT.plus(SETTLE_TIME));
+        cluster.nodes.get(5).running = true;
+        cluster.runFor(SETTLE_TIME);
+        assertTwoGroups(cluster);
+    }
+
+    @Test
     void drainsANodeOnlyAfterAReplacementHasJoined() {
         SimulatedCluster cluster = startCluster(3, 3);
         assertThatThrownBy(() -> cluster.controller.assignRoles(new AssignRoles(1, Set.of())))
@@ -175,6 +191,17 @@ class ClusterControllerTest {
                 .map(node -> topology.listPartitions(node.id()).size())
                 .toList();
         assertThat(Collections.max(loads) - Collections.min(loads)).isLessThanOrEqualTo(1);
+        if (loads.size() % 3 == 0) {
+            assertThat(topology.replicas().stream().map(Set::copyOf).distinct()).hasSize(loads.size() / 3);
+        }
+    }
+
+    private static void assertTwoGroups(SimulatedCluster cluster) {
+        assertThat(cluster.getState().topology().replicas().stream()
+                        .map(Set::copyOf)
+                        .distinct())
+                .hasSize(2);
+        assertThat(cluster.listPartitionCounts()).containsOnly(6);
     }
 
     private static void drainIfPermitted(SimulatedCluster cluster, int nodeId) {
