@@ -111,6 +111,16 @@ public final class PlanGenerator {
                 0);
     }
 
+    /** Returns a join of two tables or an aggregate of such a join, which a view stores in a table that a maintainer writes. */
+    public Plan generateMaintainedPlan() {
+        Plan join = random.nextBoolean()
+                ? generateKeyJoin()
+                : generateJoin(choose(List.of(Plan.JoinKind.values())), generateScan(), generateScan());
+        return random.nextInt(4) == 0
+                ? join
+                : generateAggregate(join, join.types().size());
+    }
+
     public Plan generatePlan(int depth) {
         if (depth == 0 && !viewPlans.isEmpty() && random.nextBoolean()) {
             Plan view = choose(viewPlans);

@@ -23,10 +23,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Defines materialized views over a {@link FakeDatabase}, and stands in for their maintainer. */
-final class ViewFixture {
+public final class ViewFixture {
     private final FakeDatabase database;
 
-    ViewFixture(FakeDatabase database) {
+    public ViewFixture(FakeDatabase database) {
         this.database = database;
     }
 
@@ -35,7 +35,7 @@ final class ViewFixture {
         return createView(definition, false);
     }
 
-    int createView(Plan definition, boolean resultTable) {
+    public int createView(Plan definition, boolean resultTable) {
         Catalog catalog = database.getCatalog();
         int id = catalog.nextId();
         putView(new ViewDefinition(
@@ -51,12 +51,12 @@ final class ViewFixture {
         changeViews(views -> views.remove(viewId));
     }
 
-    ViewDefinition getView(int viewId) {
+    public ViewDefinition getView(int viewId) {
         return database.getCatalog().views().get(viewId);
     }
 
     /** Commits one transaction that brings the copies that {@code selector} accepts to the current timestamp. */
-    void maintainCopies(BooleanSupplier selector, boolean rebuild) {
+    public void maintainCopies(BooleanSupplier selector, boolean rebuild) {
         Catalog catalog = database.getCatalog();
         long timestamp = database.getTimestamp();
         database.beginTransaction();

@@ -18,6 +18,7 @@ import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What materialized views store, and what reading them costs. */
@@ -55,6 +57,32 @@ class ViewStorageTest {
         assertThat(queryRows(views.getView(id).plan()))
                 .containsOnlyKeys(Row.of(0L, 249L), Row.of(1L, 250L), Row.of(2L, 250L), Row.of(3L, 250L));
         assertThat(database.getReturnedRowCount() - rowCountBefore).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @EnumSource(DataflowPlan.Mode.class)
+    void lookupInJoinAggregateDoesNotReadTheInputsOfALargeGroup(DataflowPlan.Mode mode) {
+        LongStream.range(ROW_COUNT, 10 * ROW_COUNT)
+                .forEach(id -> database.upsertRow(UNINDEXED, Row.of(id, id % ROW_COUNT, 1L, id)));
+        int id = views.createView(new Plan.Aggregate(JOIN, List.of(createColumn(2)), List.of(createCall("count"))));
+        views.maintainCopies(() -> true, false);
+        Plan lookup = TestPlans.createJoin(
+                Plan.JoinKind.INNER,
+                TestPlans.createEqualityScan(INDEXED, 0, List.of(1L)),
+                2,
+                views.getView(id).plan(),
+                0);
+        DataflowPlan plan =
+                DataflowPlan.compile(Optimizer.replan(lookup, database.getCatalog()), database.getCatalog());
+        long rowCountBefore = database.getReturnedRowCount();
+
+        try (Dataflow dataflow = plan.start(database, mode)) {
+            assertThat(TestPlans.addUpdates(new HashMap<>(), dataflow.hydrate(database.getTimestamp())))
+                    .containsOnlyKeys(Row.of(1L, 1L, 1L, 1L, 1L, 9250L));
+        }
+        // A dataflow that advances first probes whether the group is small.
+        assertThat(database.getReturnedRowCount() - rowCountBefore)
+                .isLessThan(mode == DataflowPlan.Mode.LIVE ? 5000 : 10);
     }
 
     @Test

@@ -313,6 +313,11 @@ public final class LiveStatement implements AutoCloseable {
         }
 
         @Override
+        public @Nullable DataSource openViewSource(long timestamp) {
+            return Objects.requireNonNull(source).openViewSource(timestamp);
+        }
+
+        @Override
         public StatementContext getContext() {
             return context;
         }

@@ -67,6 +67,15 @@ record OverlaySource(
                 : new AdjustedCursor(changes, Set.of(), Updates.accumulate(spec, Updates.consolidate(ownUpdates)));
     }
 
+    @Override
+    public @Nullable DataSource openViewSource(long timestamp) {
+        DataSource viewSource = committed.openViewSource(timestamp);
+        Overlay ownChanges = timestamp == currentTimestamp ? current : previous;
+        return viewSource == null
+                ? null
+                : new OverlaySource(viewSource, catalog, timestamp, ownChanges, new Overlay(), unreadableTableIds);
+    }
+
     private TableDefinition getReadableTable(ReadSpec spec) {
         TableDefinition table = catalog.getTable(spec.tableId());
         if (unreadableTableIds.contains(table.id())) {

@@ -117,6 +117,11 @@ final class RecordingSource implements DataSource {
         return remote.readChanges(spec, afterTimestamp, timestamp);
     }
 
+    @Override
+    public @Nullable DataSource openViewSource(long timestamp) {
+        return remote.servesCommittedHistory() ? new ValidatedSource(remote, catalog.get(), uncarriedReads) : null;
+    }
+
     private void recordUncarried(ReadSpec spec) {
         if (!WorkingSet.isHint(spec)) {
             uncarriedReads.add(spec);

@@ -1,22 +1,27 @@
 package dev.tidemark.commit.change;
 
 import static dev.tidemark.dataflow.TestPlans.CATALOG;
+import static dev.tidemark.dataflow.TestPlans.INDEXED;
+import static dev.tidemark.dataflow.TestPlans.UNINDEXED;
+import static dev.tidemark.dataflow.TestPlans.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
-import dev.tidemark.dataflow.Dataflow;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.DataflowLimits;
-import dev.tidemark.dataflow.DataflowPlan;
 import dev.tidemark.dataflow.FakeDatabase;
 import dev.tidemark.dataflow.PlanGenerator;
 import dev.tidemark.dataflow.TestPlans;
+import dev.tidemark.dataflow.ViewFixture;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
@@ -26,6 +31,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The catch-up, the fold and the read set of random statements, checked against evaluation from scratch. A failure names its seed. */
@@ -55,6 +62,7 @@ class LiveTransactionPropertyTest {
                 for (int step = 0; step < STEP_COUNT; step++) {
                     live.evaluate();
                     check.accept(scenario);
+                    scenario.views.maintainCopies(scenario.random::nextBoolean, false);
                     scenario.generator.writeRows(scenario.database, 10, (_, _) -> false);
                     live.advance(scenario.database.getTimestamp());
                 }
@@ -65,23 +73,47 @@ class LiveTransactionPropertyTest {
     }
 
     private static final class Scenario {
+        final SplittableRandom random;
         final PlanGenerator generator;
+        final ViewFixture views;
         final FakeDatabase database;
         final ExecutablePlan plan;
+
+        /** Equals {@link #plan}, with the definition of its view in place of the view. */
+        final ExecutablePlan referencePlan;
+
+        /** A statement that precedes {@link #plan} in its transaction, or null. */
+        final ExecutablePlan earlierWrite;
+
         final LiveTransaction live;
 
         Scenario(long seed) {
-            SplittableRandom random = new SplittableRandom(seed);
-            generator = new PlanGenerator(random.nextLong(), true);
+            random = new SplittableRandom(seed);
+            boolean readsView = random.nextBoolean();
+            generator = new PlanGenerator(random.nextLong(), !readsView);
             database = new FakeDatabase(CATALOG, seed);
             database.setLimits(generator.generateLimits());
             generator.writeRows(database, 100, (_, _) -> false);
-            Plan source = random.nextInt(4) == 0 ? generator.generatePlan(2) : generator.generateTopRowsPlan();
-            plan = ExecutablePlan.compile(
-                    new StatementPlan.Query(source, List.of(), source.types().size()), CATALOG);
+            views = new ViewFixture(database);
+            if (readsView) {
+                Plan definition = generator.generateMaintainedPlan();
+                Plan view = views.getView(views.createView(definition, true)).plan();
+                views.maintainCopies(() -> true, false);
+                generator.writeRows(database, 4, (_, _) -> false);
+                UnaryOperator<Plan> query = random.nextInt(4) == 0
+                        ? UnaryOperator.identity()
+                        : input -> TestPlans.createJoin(Plan.JoinKind.LEFT, createScan(UNINDEXED), 1, input, 0);
+                plan = compileQuery(Optimizer.replan(query.apply(view), database.getCatalog()));
+                referencePlan = compileQuery(query.apply(definition));
+            } else {
+                plan = compileQuery(
+                        random.nextInt(4) == 0 ? generator.generatePlan(2) : generator.generateTopRowsPlan());
+                referencePlan = plan;
+            }
+            earlierWrite = random.nextInt(3) == 0 ? compileColumnRotation() : null;
             RequestLimits limits =
                     random.nextBoolean() ? RequestLimits.DEFAULT : new RequestLimits(random.nextInt(20), 1 << 20, 1024);
-            live = startTransaction(new Host(database, limits, false), new WorkingSet());
+            live = startTransaction(plan, new Host(database, limits, false), new WorkingSet());
         }
 
         void checkCatchUp() {
@@ -111,7 +143,7 @@ class LiveTransactionPropertyTest {
             Host sequencer = new Host(database, RequestLimits.DEFAULT, true);
             WorkingSet workingSet = WorkingSet.of(live.getCarriedReads());
             workingSet.advance(sequencer, live.getTimestamp(), database.getTimestamp());
-            try (LiveTransaction folded = startTransaction(sequencer, workingSet)) {
+            try (LiveTransaction folded = startTransaction(plan, sequencer, workingSet)) {
                 folded.evaluate();
                 assertThat(getResult(folded)).isEqualTo(evaluateFromScratch());
             } catch (TooLargeException _) {
@@ -119,10 +151,31 @@ class LiveTransactionPropertyTest {
             }
         }
 
-        private LiveTransaction startTransaction(Host host, WorkingSet workingSet) {
-            LiveTransaction transaction =
-                    new LiveTransaction(host, CATALOG, database.getTimestamp(), workingSet, host.isSequencer());
-            transaction.add(LiveStatement.create(plan, StatementContext.EMPTY, null));
+        private ExecutablePlan compileQuery(Plan source) {
+            return ExecutablePlan.compile(
+                    new StatementPlan.Query(source, List.of(), source.types().size()), database.getCatalog());
+        }
+
+        /** Returns an UPDATE that rotates the non-key columns of three rows. */
+        private ExecutablePlan compileColumnRotation() {
+            List<Expression> rows = List.of(
+                    createTuple(0, 1, 2, 3), createTuple(0, 2, 3, 1), new Expression.Constant(null, SqlType.RECORD));
+            Plan source = new Plan.Project(TestPlans.createEqualityScan(INDEXED, 0, List.of(1L, 2L, 3L)), rows);
+            return ExecutablePlan.compile(new StatementPlan.Write(source, INDEXED, List.of()), database.getCatalog());
+        }
+
+        private static Expression createTuple(int... columns) {
+            return new Expression.Tuple(
+                    IntStream.of(columns).mapToObj(TestPlans::createColumn).toList(), SqlType.RECORD);
+        }
+
+        private LiveTransaction startTransaction(ExecutablePlan query, Host host, WorkingSet workingSet) {
+            LiveTransaction transaction = new LiveTransaction(
+                    host, database.getCatalog(), database.getTimestamp(), workingSet, host.isSequencer());
+            if (earlierWrite != null) {
+                transaction.add(LiveStatement.create(earlierWrite, StatementContext.EMPTY, null));
+            }
+            transaction.add(LiveStatement.create(query, StatementContext.EMPTY, null));
             return transaction;
         }
 
@@ -132,14 +185,15 @@ class LiveTransactionPropertyTest {
                 return Optional.empty();
             }
             StatementOutput output =
-                    transaction.getStatements().getFirst().getEffect().output();
+                    transaction.getStatements().getLast().getEffect().output();
             return Optional.of(TestPlans.addUpdates(new HashMap<>(), UpdateCursor.of(output.rows())));
         }
 
         private Optional<Map<Row, Long>> evaluateFromScratch() {
-            try (Dataflow once = plan.getDataflow().start(database, DataflowPlan.Mode.ONE_SHOT)) {
-                Map<Row, Long> rows = TestPlans.addUpdates(new HashMap<>(), once.hydrate(database.getTimestamp()));
-                return once.getErrors().isEmpty() ? Optional.of(rows) : Optional.empty();
+            Host host = new Host(database, RequestLimits.DEFAULT, false);
+            try (LiveTransaction reference = startTransaction(referencePlan, host, new WorkingSet())) {
+                reference.evaluate();
+                return getResult(reference);
             }
         }
     }
@@ -158,6 +212,11 @@ class LiveTransactionPropertyTest {
         @Override
         public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
             return database.readChanges(spec, afterTimestamp, timestamp);
+        }
+
+        @Override
+        public boolean servesCommittedHistory() {
+            return !isSequencer;
         }
 
         @Override
@@ -182,12 +241,12 @@ class LiveTransactionPropertyTest {
 
         @Override
         public void stage(TableUpdate update) {
-            throw new UnsupportedOperationException("a query stages no update");
+            // The statements keep their updates in memory, and no scenario commits.
         }
 
         @Override
         public SqlError validateStage(long timestamp) {
-            throw new UnsupportedOperationException("a query has no stage");
+            throw new UnsupportedOperationException("no statement inserts keys");
         }
 
         @Override

@@ -63,10 +63,10 @@ final class FragmentCopies {
                 : Row.of(positions.stream().map(storedRow::get).toArray());
     }
 
-    /** Returns the read of the table that holds the copy of a fragment that is not local. */
-    ReadSpec createTableSpec(StatementContext context) {
-        return new ReadSpec(
-                copy.id(), toStoredCondition(access.evaluateAccessPath(context)), bindFilter(context), null);
+    /** Returns the read of the table that holds the copy of a fragment that is not local, for {@code keys} or for all rows. */
+    ReadSpec createTableSpec(@Nullable List<Row> keys, StatementContext context) {
+        KeyCondition condition = keys == null ? access.evaluateAccessPath(context) : access.createLookup(keys, context);
+        return new ReadSpec(copy.id(), toStoredCondition(condition), bindFilter(context), null);
     }
 
     /**

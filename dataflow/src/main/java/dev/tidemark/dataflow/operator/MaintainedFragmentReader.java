@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * reader does not repeat the maintainer's work. It evaluates the definition if indexes make that cheap, and otherwise
  * waits for the maintainer, and corrects the later stored rows back to its own timestamp. Any thread may use it.
  */
-final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
+final class MaintainedFragmentReader {
     private static final long POLL_INTERVAL_MICROS = 100_000;
 
     /** After this long without usable progress, the definition is evaluated whatever it costs. */
@@ -36,6 +36,7 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
 
     private static final int BUDGET_GROWTH_FACTOR = 8;
     private static final long ABSENT = -1;
+    private static final long FAILED = -2;
 
     private final ViewFragment fragment;
     private final FragmentCopies copies;
@@ -55,24 +56,45 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
         this.keyColumns = IntStream.range(0, fragment.keyWidth()).boxed().toList();
     }
 
-    @Override
-    public @Nullable UpdateCursor open(Execution execution, long timestamp) {
+    /** Returns an operator that yields the changes of the rows, without loading them. */
+    Operator resumeDefinition(Execution execution) {
+        Operator operator = rows.start(execution);
+        operator.resume();
+        return operator;
+    }
+
+    /** Returns at least the rows with {@code keys}, or null if the copy has errors, is not built or lags. */
+    @Nullable
+    UpdateCursor openRows(Execution execution, @Nullable List<Row> keys, long timestamp) {
+        long progress = readProgress(execution, timestamp);
+        if (progress == ABSENT || progress == FAILED || progress == laggingProgress) {
+            return null;
+        }
+        try {
+            long rowBudget = execution.getLimits().maxViewLagRowCount();
+            return openCorrectedRows(execution, keys, timestamp, progress, timestamp, rowBudget);
+        } catch (MeteredSource.BudgetExceededException _) {
+            laggingProgress = progress;
+            return null;
+        }
+    }
+
+    /** Returns all rows, or null if the definition must be evaluated. {@code execution} must read committed history. */
+    @Nullable
+    UpdateCursor openOrAwaitRows(Execution execution, long timestamp) {
         long rowBudget = execution.getLimits().maxViewLagRowCount();
         long triedProgress = laggingProgress;
         // A read at a future timestamp returns once the replicas have reached it, so this loop needs no sleep.
         for (long readTimestamp = timestamp;
                 readTimestamp - timestamp < MAX_WAIT_MICROS;
                 readTimestamp += POLL_INTERVAL_MICROS) {
-            UpdateCursor storedErrors = openStoredErrors(execution, readTimestamp);
-            long progress = ViewProgress.readProgress(
-                            execution.getSource(), copies.getCopy().id(), readTimestamp)
-                    .orElse(ABSENT);
-            if (hasErrors(storedErrors)) {
+            long progress = readProgress(execution, readTimestamp);
+            if (progress == FAILED) {
                 return null;
             }
             if (progress != ABSENT && progress != triedProgress) {
                 try {
-                    return openCorrectedRows(execution, readTimestamp, progress, timestamp, rowBudget);
+                    return openCorrectedRows(execution, null, readTimestamp, progress, timestamp, rowBudget);
                 } catch (MeteredSource.BudgetExceededException _) {
                     laggingProgress = progress;
                     triedProgress = progress;
@@ -87,6 +109,15 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
             }
         }
         return null;
+    }
+
+    /** Returns the progress timestamp, {@link #ABSENT} before the copy is built, or {@link #FAILED} if it holds errors. */
+    private long readProgress(Execution execution, long readTimestamp) {
+        UpdateCursor storedErrors = openStoredErrors(execution, readTimestamp);
+        long progress = ViewProgress.readProgress(
+                        execution.getSource(), copies.getCopy().id(), readTimestamp)
+                .orElse(ABSENT);
+        return hasErrors(storedErrors) ? FAILED : progress;
     }
 
     /** A maintainer counts all errors in the row whose keys are all NULL. */
@@ -117,8 +148,13 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
 
     /** Returns null if the definition must be evaluated, because it has errors or its changes cannot be computed. */
     private @Nullable UpdateCursor openCorrectedRows(
-            Execution execution, long readTimestamp, long progress, long timestamp, long rowBudget) {
-        ReadSpec spec = copies.createTableSpec(execution.getContext());
+            Execution execution,
+            @Nullable List<Row> keys,
+            long readTimestamp,
+            long progress,
+            long timestamp,
+            long rowBudget) {
+        ReadSpec spec = copies.createTableSpec(keys, execution.getContext());
         UpdateCursor stored = AccessPathEvaluator.isEmpty(spec.condition())
                 ? Cursors.EMPTY
                 : execution.getSource().read(spec, readTimestamp);
@@ -141,8 +177,7 @@ final class MaintainedFragmentReader implements StoredFragmentNode.StoredRows {
             Execution execution, long progress, long timestamp, long rowBudget) {
         Map<Bytes, Row> corrections = new HashMap<>();
         try (Execution metered = execution.createChild(true, new MeteredSource(execution.getSource(), rowBudget))) {
-            Operator operator = rows.start(metered);
-            operator.resume();
+            Operator operator = resumeDefinition(metered);
             long sign = Long.signum(timestamp - progress);
             for (Update update : metered.consolidate(
                     operator.advance(Math.min(progress, timestamp), Math.max(progress, timestamp)))) {

@@ -80,7 +80,7 @@ public final class NodeCompiler {
                         : makeResumable(plan, new TopKCompiler(this, catalog, topK).compile(keyColumns, input));
             case Plan.ViewScan scan -> {
                 ViewFragment fragment = catalog.getFragment(scan.fragmentId());
-                Node node = new ViewScanCompiler(this, analysis, scan, fragment).compile(keyColumns);
+                Node node = new ViewScanCompiler(this, catalog, scan, fragment).compile(keyColumns);
                 yield fragment.layout() == null ? node : makeResumable(plan, node);
             }
         };

@@ -1,25 +1,36 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.view.AggregateLayout;
 import dev.tidemark.sql.view.LinearPlan;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Chooses how a {@link Plan.ViewScan} is executed. */
 final class ViewScanCompiler {
+    /** With more keys than this, the changes of all groups are read, and filtered on the gateway. */
+    private static final int MAX_FILTERED_KEY_COUNT = 256;
+
     private final NodeCompiler compiler;
+    private final Catalog catalog;
     private final PlanAnalysis analysis;
     private final Plan.ViewScan scan;
     private final ViewFragment fragment;
 
-    ViewScanCompiler(NodeCompiler compiler, PlanAnalysis analysis, Plan.ViewScan scan, ViewFragment fragment) {
+    ViewScanCompiler(NodeCompiler compiler, Catalog catalog, Plan.ViewScan scan, ViewFragment fragment) {
         this.compiler = compiler;
-        this.analysis = analysis;
+        this.catalog = catalog;
+        this.analysis = new PlanAnalysis(catalog);
         this.scan = scan;
         this.fragment = fragment;
     }
@@ -47,10 +58,7 @@ final class ViewScanCompiler {
         if (fragment.local() && fragment.layout() != null) {
             return new FragmentCopies(fragment, scan, keyColumns).createLocalScan(scan);
         }
-        List<Expression> columns =
-                new ArrayList<>(LinearPlan.createColumns(scan.rows().types()));
-        columns.add(fragment.keyWidth(), new Expression.Constant(1L, SqlType.INT8));
-        Node definition = compiler.compile(new Plan.Project(scan.rows(), columns), keyColumns);
+        Node definition = compileDefinition(scan, keyColumns);
         boolean indexed = analysis.isIndexedEvaluation(scan.rows());
         // Without aggregates, indexes on the inputs that the reader's own filter selects by cost what they return.
         boolean storedIsScanned = scan.access() instanceof AccessPath.Full;
@@ -59,13 +67,73 @@ final class ViewScanCompiler {
         if (filterNarrowsInputs && (fragment.layout() == null || storedIsScanned)) {
             return definition;
         }
-        FragmentCopies copies = new FragmentCopies(fragment, scan, List.of());
-        if (!fragment.local()) {
-            return new StoredFragmentNode(
-                    definition, new MaintainedFragmentReader(fragment, copies, definition, indexed));
+        // So does a look-up by keys.
+        if (!keyColumns.isEmpty() && (fragment.layout() == null || !hasCopyFor(keyColumns))) {
+            return definition;
         }
-        Node stored = copies.createLocalScan(scan);
-        return new StoredFragmentNode(
-                definition, (execution, timestamp) -> stored.start(execution).load(null, timestamp));
+        FragmentCopies copies = new FragmentCopies(fragment, scan, keyColumns);
+        if (fragment.local()) {
+            return new StoredFragmentNode(definition, copies.createLocalScan(scan));
+        }
+        MaintainedFragmentReader reader = new MaintainedFragmentReader(fragment, copies, definition, indexed);
+        return new MaintainedFragmentNode(
+                definition,
+                keyColumns,
+                keys -> keys == null || keys.size() > MAX_FILTERED_KEY_COUNT
+                        ? reader
+                        : new MaintainedFragmentReader(
+                                fragment, copies, compileDefinition(narrowScan(keyColumns, keys), List.of()), indexed),
+                analysis.isResumable(scan.rows()) && !canInputFail(scan.rows()),
+                indexed || !keyColumns.isEmpty() || !hasFilteredScan(scan.rows()));
+    }
+
+    /** Compiles the input rows of {@code selection} into additive rows with a count of 1. */
+    private Node compileDefinition(Plan.ViewScan selection, List<Integer> keyColumns) {
+        List<Expression> columns =
+                new ArrayList<>(LinearPlan.createColumns(selection.rows().types()));
+        columns.add(fragment.keyWidth(), new Expression.Constant(1L, SqlType.INT8));
+        return compiler.compile(new Plan.Project(selection.rows(), columns), keyColumns);
+    }
+
+    private boolean hasCopyFor(List<Integer> keyColumns) {
+        return !TableAccess.findIndexPrefix(fragment.table(), scan.access(), keyColumns)
+                .isEmpty();
+    }
+
+    /** Returns a scan of at least the groups with {@code keys}, so that the changes of other groups stay on the replicas. */
+    private Plan.ViewScan narrowScan(List<Integer> keyColumns, List<Row> keys) {
+        List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(scan.filter()));
+        for (int index = 0; index < keyColumns.size(); index++) {
+            int position = index;
+            SqlType type = scan.types().get(keyColumns.get(index));
+            List<Object> values =
+                    keys.stream().map(key -> key.get(position)).distinct().toList();
+            if (values.stream().allMatch(value -> value != null && !(value instanceof Row))) {
+                conjuncts.add(new Expression.AnyComparison(
+                        ComparisonOperator.EQUAL,
+                        new Expression.Column(keyColumns.get(index), type),
+                        new Expression.Constant(Row.of(values.toArray()), type.toArrayType())));
+            }
+        }
+        return fragment.createScan(scan.access(), Expressions.combineConjuncts(conjuncts), catalog);
+    }
+
+    private static boolean hasFilteredScan(Plan plan) {
+        return Plans.containsNode(plan, node -> node instanceof Plan.Scan scan && scan.filter() != null);
+    }
+
+    /**
+     * Returns whether an expression below the final projection of {@code rows} can fail. How often a join counts such an
+     * error depends on its order, so a dataflow could retract an error that the maintainer never counted.
+     */
+    private static boolean canInputFail(Plan rows) {
+        List<Expression> expressions = new ArrayList<>();
+        Plans.visitNodes(
+                rows instanceof Plan.Project project ? project.input() : rows,
+                node -> Plans.mapNode(node, UnaryOperator.identity(), expression -> {
+                    expressions.add(expression);
+                    return expression;
+                }));
+        return expressions.stream().anyMatch(LinearPlan::canFail);
     }
 }

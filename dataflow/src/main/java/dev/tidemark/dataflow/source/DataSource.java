@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.source;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The stored tables at any retained timestamp. Opening a cursor starts the read without blocking, so a caller overlaps
  * reads by opening several cursors before it consumes one.
@@ -16,9 +18,17 @@ public interface DataSource {
 
     /**
      * Returns whether reads see exactly the committed data, at any timestamp, and wait for a timestamp that lies ahead.
-     * Only then can the stored rows of materialized views be used.
      */
     default boolean servesCommittedHistory() {
         return false;
+    }
+
+    /**
+     * Returns a source for reading the stored rows of views at {@code timestamp} and the changes since they were stored, or
+     * null if there is none. It has this source's rows at {@code timestamp}, and only committed rows before it. Whatever it
+     * reads of base tables counts as read from this source.
+     */
+    default @Nullable DataSource openViewSource(long timestamp) {
+        return servesCommittedHistory() ? this : null;
     }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.QueryEnvironment;
+import dev.tidemark.commit.change.ValidatedSource;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Limits;

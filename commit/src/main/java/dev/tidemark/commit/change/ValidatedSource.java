@@ -1,6 +1,5 @@
-package dev.tidemark.gateway.coordinator;
+package dev.tidemark.commit.change;
 
-import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -8,12 +7,12 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableKind;
 
 /**
- * Records what the queries of a transaction read, for validation at its commit.
+ * Records the reads of base tables, without their rows, for validation at a commit.
  *
  * <p>The stored rows of a view and their progress change with every refresh, while the view does not. They are left out:
  * a view is read as those rows plus the changes of its inputs, and recording the latter covers it.
  */
-record ValidatedSource(DataSource source, Catalog catalog, ReadSet reads) implements DataSource {
+public record ValidatedSource(DataSource source, Catalog catalog, ReadSet reads) implements DataSource {
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
         record(spec);
