@@ -155,6 +155,8 @@ final class JoinOperator implements Operator {
         private void sortRemainingInput() {
             List<UpdateCursor> remaining = new ArrayList<>();
             for (Probe probe : pending) {
+                // The right input already counts these rows as loaded.
+                probe.request().awaitRows();
                 probe.request().close();
                 remaining.add(UpdateCursor.of(probe.updates()));
             }
