@@ -9,6 +9,7 @@ import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.history.HistorySchema.Relation;
+import dev.tidemark.workload.history.HistorySession.Recovery;
 import dev.tidemark.workload.history.Operation.Kind;
 import dev.tidemark.workload.load.TaskGroup;
 import java.sql.SQLException;
@@ -22,9 +23,11 @@ import java.util.random.RandomGenerator;
 /** The sessions of a history run: random operations, sweeps, and view and index builds. Controlled by one thread. */
 final class HistoryLoad {
     private static final String VIEW_TYPE = "MATERIALIZED VIEW";
-    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration FINAL_READ_TIMEOUT = Duration.ofSeconds(120);
-    private static final int SWEEP_SESSION_COUNT = 2;
+    private static final List<Recovery> RECOVERIES = List.of(
+            Recovery.REQUEST_LOOK_UP, Recovery.RESUBMISSION, Recovery.REQUEST_LOOK_UP, Recovery.SESSION_LOOK_UP);
+    private static final List<String> TRANSIENT_INDEXES =
+            List.of("history_accounts (balance)", "history_accounts (note)", "history_flags (weight, account_id)");
     private static final double SWEEPS_PER_SECOND_PER_SESSION = 0.7;
 
     private final HistoryRun run;
@@ -42,7 +45,7 @@ final class HistoryLoad {
         try (RetryingClient client = run.database().openBulkClient()) {
             client.executeAll(HistorySchema.getCreateStatements(VIEW_TYPE));
         }
-        try (HistorySession session = new HistorySession(run, SOCKET_TIMEOUT, List.of(), seeds.split())) {
+        try (HistorySession session = new HistorySession(run, Recovery.REQUEST_LOOK_UP, List.of(), seeds.split())) {
             for (Sql write : HistorySchema.getInitialWrites()) {
                 checkState(
                         session.sendOperation(Operation.of(Kind.SWEEP, Transaction.Type.DEPENDENT, List.of(write))),
@@ -58,22 +61,30 @@ final class HistoryLoad {
         for (int index = 0; index < sessionCount; index++) {
             // Consecutive sessions go to consecutive hosts, so the mode is drawn instead of alternated.
             boolean atomicMode = index == 0 || (index > 1 && seeds.nextInt(3) == 0);
-            startSession(atomicMode, ratePerSecond / sessionCount, generator -> generator.drawOperation(atomicMode));
+            startSession(
+                    atomicMode,
+                    RECOVERIES.get(index % RECOVERIES.size()),
+                    ratePerSecond / sessionCount,
+                    generator -> generator.drawOperation(atomicMode));
         }
-        for (int index = 0; index < SWEEP_SESSION_COUNT; index++) {
-            startSession(false, SWEEPS_PER_SECOND_PER_SESSION, OperationGenerator::drawSweep);
-        }
+        startSession(
+                false, Recovery.RESUBMISSION, SWEEPS_PER_SECOND_PER_SESSION, generator -> generator.drawSweep(false));
+        startSession(
+                true, Recovery.SESSION_LOOK_UP, SWEEPS_PER_SECOND_PER_SESSION, generator -> generator.drawSweep(true));
         RandomGenerator random = seeds.split();
         tasks.startTask(() -> buildViews(random));
     }
 
     private void startSession(
-            boolean atomicMode, double ratePerSecond, Function<OperationGenerator, Operation> operations) {
+            boolean atomicMode,
+            Recovery recovery,
+            double ratePerSecond,
+            Function<OperationGenerator, Operation> operations) {
         RandomGenerator random = seeds.split();
         OperationGenerator generator = new OperationGenerator(seeds.split());
         List<String> setup = atomicMode ? List.of("SET tidemark.pipeline_mode = 'atomic'") : List.of();
         tasks.startTask(() -> {
-            try (HistorySession session = new HistorySession(run, SOCKET_TIMEOUT, setup, random)) {
+            try (HistorySession session = new HistorySession(run, recovery, setup, random)) {
                 while (!stopped) {
                     long nextSendNanos = System.nanoTime() + (long) (random.nextDouble(2e9) / ratePerSecond);
                     session.sendOperation(operations.apply(generator));
@@ -84,16 +95,17 @@ final class HistoryLoad {
     }
 
     private void buildViews(RandomGenerator random) throws SQLException {
-        try (RetryingClient client = run.database().openClient(SOCKET_TIMEOUT, false);
-                HistorySession session = new HistorySession(run, SOCKET_TIMEOUT, List.of(), random)) {
+        try (RetryingClient client = run.database().openClient(HistoryConnection.SOCKET_TIMEOUT, false);
+                HistorySession session = new HistorySession(run, Recovery.REQUEST_LOOK_UP, List.of(), random)) {
             while (!stopped) {
                 Relation view = HistorySchema.TRANSIENT_VIEWS.get(random.nextInt(HistorySchema.TRANSIENT_VIEWS.size()));
                 executeDdl(client, view.formatCreateView(VIEW_TYPE));
+                int index = random.nextInt(TRANSIENT_INDEXES.size());
                 executeDdl(
                         client,
-                        random.nextBoolean()
-                                ? "CREATE INDEX history_accounts_balance ON history_accounts (balance)"
-                                : "DROP INDEX IF EXISTS history_accounts_balance");
+                        random.nextInt(3) > 0
+                                ? "CREATE INDEX history_index_" + index + " ON " + TRANSIENT_INDEXES.get(index)
+                                : "DROP INDEX IF EXISTS history_index_" + index);
                 for (int count = 0; count < 10 && !stopped; count++) {
                     session.sendOperation(Operation.of(
                             Kind.READ_NEW_VIEW, Transaction.Type.READ_ONLY, List.of(view.createFullScan())));
@@ -137,7 +149,7 @@ final class HistoryLoad {
     void readFinalState(int replicaCount) throws SQLException {
         for (int replica = 0; replica < replicaCount; replica++) {
             try (HistorySession session = new HistorySession(
-                    run, SOCKET_TIMEOUT, List.of("SET tidemark.read_replica = " + replica), seeds.split())) {
+                    run, Recovery.REQUEST_LOOK_UP, List.of("SET tidemark.read_replica = " + replica), seeds.split())) {
                 Backoff backoff = new Backoff(FINAL_READ_TIMEOUT);
                 for (Relation relation : Iterables.concat(HistorySchema.TABLES, HistorySchema.VIEWS)) {
                     while (!session.sendOperation(

@@ -39,10 +39,14 @@ record HistoryRun(
 
     void recordOperation(Operation.Kind kind, String ending, Duration latency) {
         String label = kind.name().toLowerCase(Locale.ROOT);
-        counts.merge(label + "." + ending, 1L, Long::sum);
+        countEnding(label, ending);
         latencies
                 .computeIfAbsent(label, _ -> new ConcurrentHistogram(2))
                 .recordValue(TimeUnit.MICROSECONDS.convert(latency));
+    }
+
+    void countEnding(String label, String ending) {
+        counts.merge(label + "." + ending, 1L, Long::sum);
     }
 
     Map<String, LatencySummary> summarizeLatencies(double seconds) {

@@ -35,7 +35,14 @@ final class HistorySchema {
                     "SELECT f.account_id, f.id AS flag_id, f.weight, a.balance FROM history_flags f JOIN history_accounts a ON a.id = f.account_id"),
             new Relation(
                     "history_bulk_totals",
-                    "SELECT account_id, count(*) AS row_count, sum(age) AS total FROM history_bulk GROUP BY account_id"));
+                    "SELECT account_id, count(*) AS row_count, sum(age) AS total FROM history_bulk GROUP BY account_id"),
+            new Relation(
+                    "history_stored_flags",
+                    "SELECT f.account_id, f.id AS flag_id, a.group_id, a.balance FROM history_flags f JOIN history_accounts a ON a.id = f.account_id",
+                    true),
+            new Relation(
+                    "history_peaks",
+                    "SELECT account_id, max(weight) AS weight FROM history_flags GROUP BY account_id"));
 
     /** Views that are created, read and dropped while the load runs. */
     static final List<Relation> TRANSIENT_VIEWS = List.of(
@@ -49,7 +56,17 @@ final class HistorySchema {
             new Relation(
                     "history_bulk_groups",
                     "SELECT a.group_id, count(*) AS row_count, sum(b.age) AS total FROM history_bulk b JOIN history_accounts a ON a.id = b.account_id GROUP BY a.group_id"),
-            new Relation("history_large_groups", "SELECT group_id, total FROM history_totals WHERE account_count > 5"));
+            new Relation("history_large_groups", "SELECT group_id, total FROM history_totals WHERE account_count > 5"),
+            new Relation(
+                    "history_bulk_owners",
+                    "SELECT a.group_id, b.id, b.age FROM history_bulk b LEFT JOIN history_accounts a ON a.id = b.account_id"),
+            new Relation(
+                    "history_flag_counts",
+                    "SELECT weight, count(*) AS flag_count FROM history_flags GROUP BY weight",
+                    true),
+            new Relation(
+                    "history_neighbors",
+                    "SELECT a.id, f.id AS flag_id FROM history_accounts a JOIN history_flags f ON f.account_id BETWEEN a.id AND a.id + 1 WHERE a.code IS NULL AND a.group_id < 8"));
 
     private static final List<String> INDEXES = List.of(
             "CREATE INDEX history_accounts_group ON history_accounts (group_id)",
@@ -57,10 +74,19 @@ final class HistorySchema {
             "CREATE INDEX history_audit_account ON history_audit (account_id)",
             "CREATE INDEX history_bulk_account ON history_bulk (account_id)");
 
-    /** A table with its column definitions, or a view with its query. */
-    record Relation(String name, String definition) {
+    /**
+     * A table with its column definitions, or a view with its query.
+     *
+     * @param hasResultTable whether the materialized form of the view is created {@code WITH (result_table)}
+     */
+    record Relation(String name, String definition, boolean hasResultTable) {
+        Relation(String name, String definition) {
+            this(name, definition, false);
+        }
+
         String formatCreateView(String viewType) {
-            return "CREATE " + viewType + " " + name + " AS " + definition;
+            String options = hasResultTable && !viewType.equals("VIEW") ? " WITH (result_table)" : "";
+            return "CREATE " + viewType + " " + name + options + " AS " + definition;
         }
 
         String formatDrop(String objectType) {

@@ -1,14 +1,12 @@
 package dev.tidemark.workload.history;
 
 import com.google.common.base.Ascii;
-import dev.tidemark.workload.client.Dialect;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.Outcome;
 import dev.tidemark.workload.client.RequestIds;
-import dev.tidemark.workload.client.RetryingClient;
-import dev.tidemark.workload.client.Session;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.client.StatementResult;
+import dev.tidemark.workload.history.HistoryConnection.Submission;
 import dev.tidemark.workload.history.HistoryEvent.Response;
 import dev.tidemark.workload.history.Operation.Kind;
 import dev.tidemark.workload.load.Violations;
@@ -17,48 +15,76 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
-/** Sends operations once each, resolves their outcomes, and records them as events. Confined to one thread. */
+/** Sends operations, resolves their outcomes, and records them as events. Confined to one thread. */
 final class HistorySession implements AutoCloseable {
     private static final Duration SLOW_OPERATION_THRESHOLD = Duration.ofSeconds(10);
     private static final int OPERATIONS_PER_REBALANCE = 20;
     private static final int MAX_LOGGED_LENGTH = 500;
-    private static final String COMMIT_NOTICE_PREFIX = "committed at timestamp ";
-    private static final String COMMIT_TIMESTAMP = "tidemark.commit_timestamp";
-    private static final String READ_TIMESTAMP = "tidemark.read_timestamp";
 
     private final HistoryRun run;
     private final Violations violations;
+    private final Recovery recovery;
     private final RandomGenerator random;
-    private final Session session;
-    private final RetryingClient client;
+    private final HistoryConnection connection;
+    private final HistoryConnection duplicateConnection;
     private final RequestIds requestIds = new RequestIds();
+
+    /** With {@link Recovery#SESSION_LOOK_UP}, the current session's acknowledged commits after {@link #listedTimestamp}. */
+    private final List<Long> unlistedTimestamps = new ArrayList<>();
+
+    private long listedTimestamp;
+    private String sessionId = "";
+
+    /** How a session finds out what happened to a write. */
+    enum Recovery {
+        /** Sets request ids, and looks them up. */
+        REQUEST_LOOK_UP,
+        /** Also sends requests a second time on another gateway, both concurrently and after any kind of reply. */
+        RESUBMISSION,
+        /** Sets no request ids, and lists the outcomes of its session. */
+        SESSION_LOOK_UP
+    }
 
     /** One operation in flight. {@code lowerBound} advances as its transactions are recorded. */
     private final class Request {
         final Operation operation;
+        final Submission submission;
         final String id = requestIds.createId();
         final long sendNanos = System.nanoTime();
-        final long previousCommitTimestamp = getTimestamp(COMMIT_TIMESTAMP);
+        final long previousCommitTimestamp = connection.getCommitTimestamp();
         long lowerBound = run.recorder().beginRequest(HistorySession.this);
 
         Request(Operation operation) {
             this.operation = operation;
+            if (operation.kind() == Kind.READ_AS_OF) {
+                lowerBound = run.recorder().drawRecentTimestamp(lowerBound, random);
+            }
+            submission = new Submission(
+                    operation, recovery == Recovery.SESSION_LOOK_UP ? null : id, lowerBound, random.nextInt(4) == 0);
         }
 
-        void recordEnding(String ending) {
-            Duration latency = Duration.ofNanos(System.nanoTime() - sendNanos);
-            run.recordOperation(operation.kind(), ending, latency);
+        Reply send() {
+            Reply reply = connection.sendSubmission(submission);
+            Duration latency = Duration.ofNanos(reply.endNanos() - sendNanos);
+            run.recordOperation(operation.kind(), reply.getEnding(), latency);
             if (latency.compareTo(SLOW_OPERATION_THRESHOLD) > 0) {
                 System.err.printf(
                         "%s slow operation, %s after %d ms: %s%n",
                         Instant.now(),
-                        ending,
+                        reply.getEnding(),
                         latency.toMillis(),
                         Ascii.truncate(toString(), MAX_LOGGED_LENGTH, "..."));
             }
+            return reply;
+        }
+
+        Reply sendAgain(HistoryConnection target) {
+            Reply reply = target.sendSubmission(submission);
+            run.countEnding("resubmission", reply.getEnding());
+            return reply;
         }
 
         void recordEvent(int index, long timestamp, List<Sql> statements, Response response) {
@@ -75,20 +101,18 @@ final class HistorySession implements AutoCloseable {
 
         @Override
         public String toString() {
-            return operation.kind() + " " + id + " " + operation.getStatements();
+            return operation.kind() + " " + id + " of session " + sessionId + " " + operation.getStatements();
         }
     }
 
-    HistorySession(HistoryRun run, Duration socketTimeout, List<String> setupStatements, RandomGenerator random) {
+    HistorySession(HistoryRun run, Recovery recovery, List<String> setupStatements, RandomGenerator random) {
         this.run = run;
         this.violations = run.violations();
+        this.recovery = recovery;
         this.random = random;
-        session = run.database()
-                .openSession(
-                        socketTimeout,
-                        Stream.concat(Stream.of("SET tidemark.report_commits = on"), setupStatements.stream())
-                                .toList());
-        client = new RetryingClient(session, Dialect.TIDEMARK, run.database().getCounters());
+        connection = new HistoryConnection(run.database(), setupStatements);
+        duplicateConnection =
+                recovery == Recovery.RESUBMISSION ? new HistoryConnection(run.database(), setupStatements) : connection;
     }
 
     /**
@@ -98,133 +122,151 @@ final class HistorySession implements AutoCloseable {
      * @throws SQLException if no host accepts a connection, or an outcome cannot be looked up, within the retry timeout
      */
     boolean sendOperation(Operation operation) throws SQLException {
-        if (random.nextInt(OPERATIONS_PER_REBALANCE) == 0) {
-            session.returnToInitialHost();
+        connection.connectToGateway(random.nextInt(OPERATIONS_PER_REBALANCE) == 0);
+        if (!sessionId.equals(connection.getSessionId())) {
+            sessionId = connection.getSessionId();
+            unlistedTimestamps.clear();
         }
-        client.callWithRetries(Session::connectToAnyHost);
         Request request = new Request(operation);
-        List<StatementResult> results;
-        try {
-            results = operation.kind().isExplicit() ? sendExplicitTransaction(request) : sendPipeline(request);
-        } catch (SQLException e) {
-            request.recordEnding(String.valueOf(e.getSQLState()));
-            recordError(request, e);
-            return false;
+        boolean mayResubmit = recovery == Recovery.RESUBMISSION && operation.isResubmittable();
+        if (mayResubmit && random.nextInt(5) == 0) {
+            CompletableFuture<Reply> duplicate = CompletableFuture.supplyAsync(
+                    () -> request.sendAgain(duplicateConnection), Thread::startVirtualThread);
+            return recordReplies(request, request.send(), duplicate.join(), false);
         }
-        request.recordEnding("ok");
-        if (operation.kind() == Kind.EXPLICIT_REFUSED) {
+        Reply reply = request.send();
+        if (mayResubmit && (reply.hasErrorClass(ErrorClass.UNKNOWN_OUTCOME) || random.nextInt(5) == 0)) {
+            return recordReplies(request, reply, request.sendAgain(duplicateConnection), true);
+        }
+        if (reply.error() != null) {
+            recordError(request, reply);
+        } else if (operation.kind() == Kind.EXPLICIT_REFUSED) {
             violations.report("missing_refusal", "expected SQLSTATE 25001: %s", request);
         } else if (operation.kind() != Kind.EXPLICIT_ROLLBACK) {
-            recordResults(request, results);
+            recordResults(request, reply);
         }
-        return true;
+        return reply.error() == null;
     }
 
-    private List<StatementResult> sendPipeline(Request request) throws SQLException {
-        Sql pipeline = Sql.joinStatements(request.operation.getStatements());
-        if (request.operation.kind() == Kind.READ_AS_OF) {
-            request.lowerBound = run.recorder().drawRecentTimestamp(request.lowerBound, random);
-            pipeline = new Sql(pipeline.text() + " AS OF " + request.lowerBound, pipeline.parameters());
+    /** Records a request that was submitted twice, and returns whether one submission succeeded. */
+    private boolean recordReplies(Request request, Reply first, Reply second, boolean isSequential)
+            throws SQLException {
+        if (second.error() != null || random.nextInt(10) == 0) {
+            duplicateConnection.moveToNextGateway();
         }
-        if (random.nextInt(4) == 0) {
-            pipeline = pipeline.inlineParameters();
+        if (first.error() != null) {
+            connection.recoverFromError(request.operation, first);
         }
-        if (request.operation.getWriteCount() == 0) {
-            return session.execute(pipeline);
+        boolean isValid;
+        if (first.error() == null) {
+            recordResults(request, first);
+            isValid = Resubmissions.isValidDuplicate(request.operation, first, second, isSequential);
+        } else if (second.error() == null) {
+            recordResults(request, second);
+            isValid = Resubmissions.isValidDuplicate(request.operation, second, first, false);
+        } else {
+            long lastCommitTimestamp = recordCommittedPrefix(request, true) == request.operation.getWriteCount()
+                    ? request.lowerBound
+                    : Long.MAX_VALUE;
+            isValid = Resubmissions.isValidError(first, lastCommitTimestamp)
+                    && Resubmissions.isValidError(second, lastCommitTimestamp);
         }
-        List<StatementResult> results =
-                session.execute(Sql.joinStatements(List.of(RequestIds.createSetStatement(request.id), pipeline)));
-        return results.subList(1, results.size());
+        if (!isValid) {
+            reportReplies(request, first, second);
+        }
+        return first.error() == null || second.error() == null;
     }
 
-    private List<StatementResult> sendExplicitTransaction(Request request) throws SQLException {
-        session.execute(RequestIds.createSetStatement(request.id));
-        session.execute(Sql.of("BEGIN"));
-        List<StatementResult> results = new ArrayList<>();
-        for (Sql statement : request.operation.getStatements()) {
-            results.addAll(session.execute(statement));
-        }
-        session.execute(Sql.of(request.operation.kind() == Kind.EXPLICIT_COMMIT ? "COMMIT" : "ROLLBACK"));
-        return results;
+    private void reportReplies(Request request, Reply first, Reply second) {
+        violations.report(
+                "resubmission", "returned %s, and %s: %s", first.describeReply(), second.describeReply(), request);
     }
 
-    private void recordResults(Request request, List<StatementResult> results) throws SQLException {
+    private void recordResults(Request request, Reply reply) throws SQLException {
         Operation operation = request.operation;
-        List<Long> timestamps = session.getNotices().stream()
-                .filter(notice -> notice.startsWith(COMMIT_NOTICE_PREFIX))
-                .map(notice -> Long.valueOf(notice.substring(COMMIT_NOTICE_PREFIX.length())))
-                .toList();
+        List<Long> timestamps = reply.noticeTimestamps();
         if (timestamps.size() != operation.getWriteCount()
-                || results.size() != operation.getStatements().size()
-                || (!timestamps.isEmpty() && timestamps.getLast() != getTimestamp(COMMIT_TIMESTAMP))) {
+                || reply.results().size() != operation.getStatements().size()
+                || (!timestamps.isEmpty() && timestamps.getLast() != reply.commitTimestamp())) {
             violations.report(
                     "commit_report",
-                    "expected %d transactions, but got notices %s, %s %d and %d results: %s",
+                    "expected %d transactions, but got notices %s, tidemark.commit_timestamp %d and %d results: %s",
                     operation.getWriteCount(),
                     timestamps,
-                    COMMIT_TIMESTAMP,
-                    getTimestamp(COMMIT_TIMESTAMP),
-                    results.size(),
+                    reply.commitTimestamp(),
+                    reply.results().size(),
                     request);
-            recordCommittedPrefix(request);
+            recordCommittedPrefix(request, true);
             return;
         }
         int start = 0;
         for (int index = 0; index < operation.transactions().size(); index++) {
             List<Sql> statements = operation.transactions().get(index).statements();
-            List<StatementResult> ownResults = results.subList(start, start + statements.size());
+            List<StatementResult> ownResults = reply.results().subList(start, start + statements.size());
             start += statements.size();
             if (index < timestamps.size()) {
                 request.recordEvent(index, timestamps.get(index), statements, new Response.Commit(ownResults));
                 run.stalls().recordCommit();
             } else {
-                long timestamp =
-                        operation.kind() == Kind.READ_AS_OF ? request.lowerBound : getTimestamp(READ_TIMESTAMP);
+                long timestamp = operation.kind() == Kind.READ_AS_OF ? request.lowerBound : reply.readTimestamp();
                 request.recordEvent(index, timestamp, statements, new Response.Read(ownResults));
             }
         }
-        if (operation.kind() == Kind.SINGLE_WRITE && random.nextInt(50) == 0) {
-            Outcome expected =
-                    new Outcome(true, timestamps.getFirst(), results.getFirst().rowCount());
-            Outcome actual = client.lookUpOutcome(request.id);
-            if (!actual.equals(expected)) {
-                violations.report("outcome", "look-up returned %s, expected %s: %s", actual, expected, request);
-            }
-            resubmitRequest(request, expected);
+        if (!timestamps.isEmpty() && random.nextInt(operation.kind() == Kind.SWEEP ? 3 : 50) == 0) {
+            checkAcknowledgedOutcomes(request, reply);
+        } else if (recovery == Recovery.SESSION_LOOK_UP) {
+            unlistedTimestamps.addAll(timestamps);
         }
     }
 
-    private void recordError(Request request, SQLException error) throws SQLException {
-        long endNanos = System.nanoTime();
-        long errorTimestamp = getTimestamp(COMMIT_TIMESTAMP);
-        Operation operation = request.operation;
-        ErrorClass errorClass = ErrorClass.classifyError(error);
-        String sqlState = String.valueOf(error.getSQLState());
-        boolean unknown = errorClass == ErrorClass.UNKNOWN_OUTCOME;
-        if (sqlState.equals("57P03")) {
-            session.failOver();
-        } else if (operation.kind().isExplicit()) {
-            client.read(Sql.of("ROLLBACK"));
+    /** A look-up and a resubmission must both repeat {@code reply}. */
+    private void checkAcknowledgedOutcomes(Request request, Reply reply) throws SQLException {
+        List<Outcome> outcomes = lookUpOutcomes(request, false);
+        if (!outcomes.stream().map(Outcome::commitTimestamp).toList().equals(reply.noticeTimestamps())
+                || (reply.results().size() == 1
+                        && outcomes.getFirst().rowCount()
+                                != reply.results().getFirst().rowCount())) {
+            violations.report(
+                    "outcome", "look-up returned %s, expected %s: %s", outcomes, reply.describeReply(), request);
         }
+        if (recovery != Recovery.SESSION_LOOK_UP && request.operation.isResubmittable()) {
+            Reply repeated = request.sendAgain(connection);
+            if (!Resubmissions.isValidDuplicate(request.operation, reply, repeated, true)) {
+                reportReplies(request, reply, repeated);
+            }
+        }
+    }
+
+    private void recordError(Request request, Reply reply) throws SQLException {
+        Operation operation = request.operation;
+        String sqlState = reply.getEnding();
+        boolean unknown = reply.hasErrorClass(ErrorClass.UNKNOWN_OUTCOME);
+        connection.recoverFromError(operation, reply);
         int writeCount = operation.getWriteCount();
         // A look-up also fences the id, which would hide a late commit, so most definite errors get none.
         boolean lookUp =
                 unknown || sqlState.startsWith("XX") || operation.transactions().size() > 1 || random.nextInt(10) == 0;
-        int committedCount = lookUp ? recordCommittedPrefix(request) : 0;
+        int committedCount = lookUp ? recordCommittedPrefix(request, unknown) : 0;
         if (!unknown && committedCount == operation.transactions().size()) {
-            violations.report("outcome", "committed despite %s: %s", ErrorClass.describeError(error), request);
-        } else if (sqlState.startsWith("23") && committedCount < writeCount) {
-            boolean timed = errorTimestamp > Math.max(request.lowerBound, request.previousCommitTimestamp);
+            violations.report("outcome", "committed despite %s: %s", reply.describeReply(), request);
+        } else if (reply.isConstraintViolation() && committedCount < writeCount) {
+            boolean timed = reply.commitTimestamp() > Math.max(request.lowerBound, request.previousCommitTimestamp);
             request.recordEvent(
                     committedCount,
-                    timed ? errorTimestamp : request.lowerBound,
+                    timed ? reply.commitTimestamp() : request.lowerBound,
                     operation.getRolledBackStatements(committedCount),
-                    timed ? new Response.Failure(sqlState) : new Response.UntimedFailure(sqlState, endNanos));
-        } else if (errorClass == ErrorClass.PERMANENT && !isExpectedError(operation.kind(), sqlState)) {
-            violations.report("unexpected_error", "%s: %s", ErrorClass.describeError(error), request);
+                    timed ? new Response.Failure(sqlState) : new Response.UntimedFailure(sqlState, reply.endNanos()));
+        } else if (reply.hasErrorClass(ErrorClass.PERMANENT) && !isExpectedError(operation.kind(), sqlState)) {
+            violations.report("unexpected_error", "%s: %s", reply.describeReply(), request);
         }
-        if (lookUp && committedCount == 0 && operation.kind() == Kind.SINGLE_WRITE) {
-            resubmitRequest(request, new Outcome(false, 0, 0));
+        if (lookUp
+                && committedCount < writeCount
+                && recovery != Recovery.SESSION_LOOK_UP
+                && operation.isResubmittable()) {
+            Reply fenced = request.sendAgain(connection);
+            if (fenced.error() == null) {
+                violations.report("resubmission", "returned %s after a fence: %s", fenced.describeReply(), request);
+            }
         }
     }
 
@@ -234,10 +276,15 @@ final class HistorySession implements AutoCloseable {
     }
 
     /** Looks up every write transaction, records those that committed, and returns their number. */
-    private int recordCommittedPrefix(Request request) throws SQLException {
+    private int recordCommittedPrefix(Request request, boolean isUnknown) throws SQLException {
+        List<Outcome> outcomes = lookUpOutcomes(request, isUnknown);
+        int writeCount = request.operation.getWriteCount();
+        if (outcomes.size() > writeCount) {
+            violations.report("outcome", "expected at most %d outcomes, but got %s: %s", writeCount, outcomes, request);
+        }
         int committedCount = 0;
-        for (int index = 0; index < request.operation.getWriteCount(); index++) {
-            Outcome outcome = client.lookUpOutcome(RequestIds.getTransactionId(request.id, index));
+        for (int index = 0; index < Math.min(outcomes.size(), writeCount); index++) {
+            Outcome outcome = outcomes.get(index);
             if (outcome.committed()) {
                 if (committedCount++ != index) {
                     violations.report(
@@ -263,29 +310,32 @@ final class HistorySession implements AutoCloseable {
         return committedCount;
     }
 
-    /** Sends a single write again under its id. It must repeat a committed outcome, and fail after a fence. */
-    private void resubmitRequest(Request request, Outcome first) {
-        try {
-            long rowCount = sendPipeline(request).getFirst().rowCount();
-            if (!first.committed() || rowCount != first.rowCount()) {
-                violations.report("resubmission", "returned row count %d after %s: %s", rowCount, first, request);
-            }
-        } catch (SQLException e) {
-            if (first.committed() && ErrorClass.classifyError(e) == ErrorClass.PERMANENT) {
-                violations.report(
-                        "resubmission", "returned %s after %s: %s", ErrorClass.describeError(e), first, request);
-            }
+    /** Returns the outcomes of the write transactions in order. A session's list omits those that did not commit. */
+    private List<Outcome> lookUpOutcomes(Request request, boolean isUnknown) throws SQLException {
+        if (recovery != Recovery.SESSION_LOOK_UP) {
+            return connection.lookUpRequest(request.id, request.operation.getWriteCount());
         }
-    }
-
-    private long getTimestamp(String parameterName) {
-        String value = session.getParameterStatus(parameterName);
-        return value == null || value.isEmpty() ? 0 : Long.parseLong(value);
+        // Only a look-up from another session is final.
+        if (isUnknown || random.nextInt(5) == 0) {
+            connection.moveToNextGateway();
+        }
+        List<Outcome> outcomes = connection.lookUpSession(sessionId, listedTimestamp);
+        run.countEnding("session_look_up", isUnknown ? "unknown" : "known");
+        List<Long> timestamps = outcomes.stream().map(Outcome::commitTimestamp).toList();
+        int earlierCount = Math.min(unlistedTimestamps.size(), outcomes.size());
+        if (!timestamps.subList(0, earlierCount).equals(unlistedTimestamps)) {
+            violations.report(
+                    "outcome", "listed %s, expected %s and then those of %s", timestamps, unlistedTimestamps, request);
+        }
+        unlistedTimestamps.clear();
+        listedTimestamp = timestamps.isEmpty() ? listedTimestamp : timestamps.getLast();
+        return outcomes.subList(earlierCount, outcomes.size());
     }
 
     @Override
     public void close() {
         run.recorder().endSession(this);
-        session.close();
+        connection.close();
+        duplicateConnection.close();
     }
 }

@@ -43,6 +43,11 @@ record Operation(Kind kind, List<Transaction> transactions) {
         return transactions.size() - (transactions.getLast().type() == Transaction.Type.READ_ONLY ? 1 : 0);
     }
 
+    /** Returns whether a second submission under the same request id must return the first results. */
+    boolean isResubmittable() {
+        return getWriteCount() > 0 && !kind.isExplicit();
+    }
+
     /** Returns the statements that roll back as a unit if the transaction at {@code index} is the first to fail. */
     List<Sql> getRolledBackStatements(int index) {
         List<Sql> statements = new ArrayList<>(transactions.get(index).statements());

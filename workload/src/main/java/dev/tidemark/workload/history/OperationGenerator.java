@@ -35,8 +35,24 @@ final class OperationGenerator {
         return percentile < 93 ? drawSplitPipeline() : drawExplicitTransaction();
     }
 
-    Operation drawSweep() {
-        return drawOperation(Kind.SWEEP, Type.DEPENDENT, StatementShapes.SWEEPS, 1);
+    /**
+     * Draws a sweep, alone or between two small writes. Only those for atomic mode have a RETURNING clause, because the
+     * result rows of a staged statement are not retained for a resubmission.
+     */
+    Operation drawSweep(boolean atomicMode) {
+        boolean returnsRows = atomicMode && random.nextInt(4) == 0;
+        Sql sweep = StatementShape.drawStatement(StatementShapes.SWEEPS, random);
+        List<Sql> statements = drawStatements(StatementShapes.DEPENDENT_WRITES, random.nextInt(4) == 0 ? 2 : 0);
+        statements.add(
+                statements.size() / 2,
+                returnsRows ? new Sql(sweep.text() + " RETURNING age", sweep.parameters()) : sweep);
+        return atomicMode
+                ? Operation.of(Kind.SWEEP, Type.DEPENDENT, statements)
+                : new Operation(
+                        Kind.SWEEP,
+                        statements.stream()
+                                .map(statement -> Transaction.of(Type.DEPENDENT, statement))
+                                .toList());
     }
 
     private Operation drawOperation(Kind kind, Type type, List<StatementShape> shapes, int statementCount) {

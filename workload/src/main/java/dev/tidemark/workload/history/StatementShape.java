@@ -53,6 +53,7 @@ record StatementShape(int weight, String text, List<String> parameterNames) {
             case "age" -> random.nextLong(100);
             case "cutoff" -> random.nextLong(60, 100);
             case "note" -> "n'" + random.nextInt(1000);
+            case "notePrefix" -> "n'" + random.nextInt(40) + "%";
             case "payload" ->
                 Long.toHexString(random.nextLong() | Long.MIN_VALUE).repeat(10);
             default -> throw new IllegalArgumentException("unknown parameter distribution: " + name);

@@ -78,6 +78,32 @@ final class StatementShapes {
             of(
                     2,
                     "INSERT INTO history_flags SELECT {flag}, id, 1 FROM history_accounts a WHERE id = {account} AND NOT EXISTS (SELECT 1 FROM history_flags f WHERE f.account_id = a.id)"),
+            of(
+                    1,
+                    "INSERT INTO history_audit SELECT account_id, balance FROM history_stored_flags WHERE account_id = {account} RETURNING amount"),
+            of(
+                    1,
+                    "UPDATE history_accounts SET balance = balance + 1 WHERE code IS NULL AND id % 50 = {digit} RETURNING id"),
+            of(
+                    1,
+                    "UPDATE history_accounts SET note = {note} WHERE id IN (SELECT id FROM history_accounts WHERE note IS NULL ORDER BY id LIMIT 1) RETURNING id"),
+            of(2, "UPDATE history_accounts SET note = NULL WHERE note LIKE {notePrefix} RETURNING id"),
+            of(
+                    1,
+                    "UPDATE history_accounts SET balance = balance + 2 WHERE id IN (SELECT id FROM history_accounts WHERE (group_id, id) > ({group}, {account}) ORDER BY group_id, id LIMIT 2) RETURNING id"),
+            of(1, "DELETE FROM history_flags WHERE (weight, account_id) >= (9, {account}) AND id % 2 = 0 RETURNING id"),
+            of(
+                    1,
+                    "INSERT INTO history_audit SELECT a.id, f.weight FROM history_accounts a JOIN history_flags f ON f.account_id BETWEEN a.id AND a.id + 2 WHERE a.id IN ({account}, {account})"),
+            of(
+                    1,
+                    "UPDATE history_accounts AS a SET balance = (SELECT count(*) FROM history_flags f WHERE f.account_id > a.id AND f.account_id < a.id + 4) WHERE id = {account} RETURNING balance"),
+            of(
+                    1,
+                    "UPDATE history_accounts AS a SET balance = a.balance + p.weight FROM history_peaks p WHERE p.account_id = a.id AND a.group_id = {group} RETURNING balance"),
+            of(
+                    1,
+                    "UPDATE history_accounts AS a SET balance = coalesce((SELECT weight FROM history_flags f WHERE f.account_id = a.id ORDER BY weight DESC, f.id LIMIT 1), 50) WHERE group_id = {group} RETURNING balance"),
             of(8, "UPDATE history_bulk SET age = (age + {age}) % 100 WHERE id = {bulk} RETURNING age"),
             of(1, "UPDATE history_bulk SET age = {age} WHERE account_id = {account}"),
             of(2, "DELETE FROM history_bulk WHERE id = {bulk} RETURNING age"),
@@ -90,6 +116,10 @@ final class StatementShapes {
             of(
                     1,
                     "DELETE FROM history_bulk AS b WHERE age < {cutoff} AND EXISTS (SELECT 1 FROM history_accounts a WHERE a.id = b.account_id AND a.group_id <> {group})"),
+            of(1, "UPDATE history_bulk SET account_id = (account_id + {digit}) % 400 + 1 WHERE age < {cutoff}"),
+            of(
+                    1,
+                    "UPDATE history_bulk AS b SET age = (age + coalesce((SELECT p.weight FROM history_peaks p WHERE p.account_id = b.id), 1)) % 100"),
             of(2, "UPDATE history_bulk SET age = (age * 7 + {age}) % 100 WHERE id % 10 <> {digit}"),
             of(
                     3,
@@ -111,6 +141,20 @@ final class StatementShapes {
             of(20, "SELECT * FROM history_totals WHERE group_id = {group}"),
             of(5, "SELECT * FROM history_totals"),
             of(20, "SELECT * FROM history_flagged WHERE account_id = {account}"),
+            of(15, "SELECT * FROM history_stored_flags WHERE account_id = {account}"),
+            of(1, "SELECT count(*), sum(balance) FROM history_stored_flags"),
+            of(3, "SELECT * FROM history_flagged WHERE flag_id = {flag}"),
+            of(5, "SELECT * FROM history_peaks WHERE account_id = {account}"),
+            of(3, "SELECT count(*), sum(id) FROM history_accounts WHERE code IS NULL"),
+            of(3, "SELECT id, note FROM history_accounts WHERE note LIKE {notePrefix}"),
+            of(
+                    3,
+                    "SELECT id FROM history_accounts WHERE (group_id, id) <= ({group}, {account}) ORDER BY group_id DESC, id DESC LIMIT 4"),
+            of(
+                    3,
+                    "SELECT a.id, f.id FROM history_accounts a LEFT JOIN history_flags f ON f.account_id BETWEEN a.id - 1 AND a.id + 1 WHERE a.group_id = {group}"),
+            of(2, "SELECT count(DISTINCT age), max(age) FROM history_bulk WHERE account_id IN ({account}, {account})"),
+            of(2, "SELECT id FROM history_accounts ORDER BY (balance + {amount}) % 500, id LIMIT 3"),
             of(15, "SELECT * FROM history_bulk_totals WHERE account_id = {account}"),
             of(10, "SELECT account_id, age, length(payload) FROM history_bulk WHERE id = {bulk}"),
             of(5, "SELECT count(*), sum(age) FROM history_bulk WHERE account_id = {account}"),

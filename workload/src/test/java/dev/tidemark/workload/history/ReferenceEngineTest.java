@@ -36,8 +36,9 @@ class ReferenceEngineTest {
                 checker.addEvent(executeTransaction(session, List.of(write)));
             }
             for (int index = 0; index < 3000; index++) {
-                Operation operation =
-                        index % 200 == 0 ? generator.drawSweep() : generator.drawOperation(index % 3 == 0);
+                Operation operation = index % 200 == 0
+                        ? generator.drawSweep(index % 400 == 0)
+                        : generator.drawOperation(index % 3 == 0);
                 operation
                         .transactions()
                         .forEach(

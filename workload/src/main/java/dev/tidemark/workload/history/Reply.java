@@ -1,0 +1,42 @@
+package dev.tidemark.workload.history;
+
+import dev.tidemark.workload.client.ErrorClass;
+import dev.tidemark.workload.client.StatementResult;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server's answer to one submission of an operation.
+ *
+ * @param results one result per statement, or none after an error
+ * @param noticeTimestamps the timestamps of the commit notices
+ * @param commitTimestamp the parameter {@code tidemark.commit_timestamp} afterward, or 0
+ * @param readTimestamp the parameter {@code tidemark.read_timestamp} afterward, or 0
+ */
+record Reply(
+        List<StatementResult> results,
+        @Nullable SQLException error,
+        List<Long> noticeTimestamps,
+        long commitTimestamp,
+        long readTimestamp,
+        long endNanos) {
+    boolean hasErrorClass(ErrorClass errorClass) {
+        return error != null && ErrorClass.classifyError(error) == errorClass;
+    }
+
+    /** Returns the SQLSTATE of the error, or {@code ok}. */
+    String getEnding() {
+        return error == null ? "ok" : String.valueOf(error.getSQLState());
+    }
+
+    boolean isConstraintViolation() {
+        return getEnding().startsWith("23");
+    }
+
+    String describeReply() {
+        return error == null
+                ? results + " at " + noticeTimestamps
+                : ErrorClass.describeError(error) + " at " + commitTimestamp;
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tidemark.workload.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.workload.client.Sql;
+import dev.tidemark.workload.client.StatementResult;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ResubmissionsTest {
+    private static final long COMMIT_TIMESTAMP = 100;
+    private static final Operation WRITE_THEN_READ = new Operation(
+            Operation.Kind.SPLIT_PIPELINE,
+            List.of(
+                    Transaction.of(Transaction.Type.DEPENDENT, Sql.of("DELETE FROM history_flags")),
+                    Transaction.of(Transaction.Type.READ_ONLY, Sql.of("SELECT * FROM history_flags"))));
+
+    @Test
+    void requiresSameWriteResultAndTimestamp() {
+        assertThat(isValidDuplicate(createSuccess(COMMIT_TIMESTAMP, 3, 9), true))
+                .isTrue();
+        assertThat(isValidDuplicate(createSuccess(COMMIT_TIMESTAMP, 0, 0), true))
+                .isFalse();
+        assertThat(isValidDuplicate(createSuccess(COMMIT_TIMESTAMP + 1, 3, 0), false))
+                .isFalse();
+    }
+
+    @Test
+    void acceptsConstraintViolationOnlyBeforeCommit() {
+        assertThat(isValidDuplicate(createFailure("23505", COMMIT_TIMESTAMP - 1), false))
+                .isTrue();
+        assertThat(isValidDuplicate(createFailure("23505", COMMIT_TIMESTAMP), false))
+                .isFalse();
+        assertThat(isValidDuplicate(createFailure("23505", 0), true)).isFalse();
+    }
+
+    @Test
+    void acceptsUnknownOutcomeButNoFence() {
+        assertThat(isValidDuplicate(createFailure("40003", 0), true)).isTrue();
+        assertThat(isValidDuplicate(createFailure("55000", 0), false)).isFalse();
+    }
+
+    private static boolean isValidDuplicate(Reply other, boolean isLater) {
+        return Resubmissions.isValidDuplicate(WRITE_THEN_READ, createSuccess(COMMIT_TIMESTAMP, 3, 0), other, isLater);
+    }
+
+    private static Reply createSuccess(long timestamp, long writtenRowCount, long readRowCount) {
+        return new Reply(
+                List.of(StatementResult.ofRowCount(writtenRowCount), StatementResult.ofRowCount(readRowCount)),
+                null,
+                List.of(timestamp),
+                timestamp,
+                timestamp,
+                0);
+    }
+
+    private static Reply createFailure(String sqlState, long timestamp) {
+        return new Reply(List.of(), new SQLException("failed", sqlState), List.of(), timestamp, 0, 0);
+    }
+}
