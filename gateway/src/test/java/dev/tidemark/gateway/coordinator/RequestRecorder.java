@@ -1,0 +1,175 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.sequencer.Batch;
+import dev.tidemark.commit.sequencer.Sequencer;
+import dev.tidemark.commit.sequencer.SequencerClock;
+import dev.tidemark.commit.sequencer.SequencerMetrics;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.log.AppendResult;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.statement.DdlStep;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs {@link FreightMix} through the real coordinator and sequencer on one thread, in simulated time, and records the encoded
+ * requests. Each statement is evaluated {@link #LAG_MILLIS} before it is ordered, so it conflicts as it would in a cluster.
+ */
+final class RequestRecorder implements Transport, LeaderCaller {
+    private static final int LAG_MILLIS = 15;
+    private static final int PARTITION_COUNT = 96;
+    private static final long MAX_TAIL_BYTES = 128 << 20;
+    private static final NodeAddress ADDRESS = new NodeAddress("worker", 1);
+    private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, false, (_, _) -> List.of());
+
+    /** Under this clock timestamps are consecutive, so they do not depend on how requests are grouped into entries. */
+    private static final SequencerClock STOPPED_CLOCK = new SequencerClock() {
+        @Override
+        public long getWallMicros() {
+            return 0;
+        }
+
+        @Override
+        public long getMonotonicMicros() {
+            return 0;
+        }
+    };
+
+    private final FreightStore store = new FreightStore(PARTITION_COUNT);
+    private final Services services = Services.create(1, Platform.SYSTEM, RequestLimits.DEFAULT, this, this);
+    private final ClusterState initialState = createState();
+    private final Sequencer sequencer = createSequencer(SequencerMetrics.register(new SimpleMeterRegistry()));
+    private final List<List<byte[]>> requestsByMillisecond = new ArrayList<>();
+    private final List<Long> timestampsByMillisecond = new ArrayList<>();
+
+    /** Records {@code durationMillis} of the commits of {@code kinds}, each at its rate. */
+    RequestRecorder(Set<FreightMix.Kind> kinds, int durationMillis) {
+        FreightMix mix = new FreightMix();
+        Random random = new Random(1);
+        for (long millis = 0; millis < durationMillis; millis++) {
+            timestampsByMillisecond.add(sequencer.getLastTimestamp());
+            requestsByMillisecond.add(new ArrayList<>());
+            services.views().refresh(new Cancellation());
+            List<FreightMix.Kind> arrivals = new ArrayList<>();
+            for (FreightMix.Kind kind : kinds) {
+                long count = (millis + 1) * kind.ratePerSecond / 1000 - millis * kind.ratePerSecond / 1000;
+                arrivals.addAll(Collections.nCopies((int) count, kind));
+            }
+            Collections.shuffle(arrivals, random);
+            arrivals.forEach(kind -> commitSteps(mix.drawSteps(kind)));
+        }
+    }
+
+    /** Returns the requests as they arrive from the network. */
+    List<List<byte[]>> getRequestsByMillisecond() {
+        return requestsByMillisecond;
+    }
+
+    long getLastTimestamp() {
+        return sequencer.getLastTimestamp();
+    }
+
+    /** Returns a sequencer in the state before the first request. */
+    Sequencer createSequencer(SequencerMetrics metrics) {
+        Sequencer created = new Sequencer(initialState, 0, MAX_TAIL_BYTES, STOPPED_CLOCK, metrics);
+        Objects.requireNonNull(created.pollBatch(), "the first heartbeat");
+        return created;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        if (!(request instanceof SequencerRequest submission)) {
+            return CompletableFuture.completedFuture((R) new SequencerProtocol.StateResponse(
+                    getLaggingTimestamp(), initialState.catalog(), initialState.topology(), 0));
+        }
+        requestsByMillisecond.getLast().add(SequencerProtocol.SUBMIT.requestCodec().encode(submission));
+        CompletableFuture<SequencerResponse> response = new CompletableFuture<>();
+        sequencer.submit(submission, response);
+        for (Batch batch = sequencer.pollBatch(); batch != null; batch = sequencer.pollBatch()) {
+            store.apply(batch.entry(), initialState.catalog());
+            batch.complete(new AppendResult.Committed());
+        }
+        return (CompletableFuture<R>) response;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <Q, R> CompletableFuture<R> call(NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        return CompletableFuture.completedFuture((R) store.read((WorkerProtocol.ReadRequest) request, initialState.catalog()));
+    }
+
+    @Override
+    public NodeAddress getLocalAddress() {
+        return ADDRESS;
+    }
+
+    @Override
+    public <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler) {
+        throw new UnsupportedOperationException("cannot serve " + endpoint.name());
+    }
+
+    private void commitSteps(List<Step> steps) {
+        TransactionState state = new TransactionState(services, OPTIONS);
+        ClusterView view = services.views().getView().withTimestamp(getLaggingTimestamp());
+        List<CommitRequest.Boundary> boundaries = new ArrayList<>();
+        try (Workspace workspace = new Workspace(services, state, view, false)) {
+            for (Step step : steps) {
+                workspace.add(step.statement());
+                if (step.transactionId() != null) {
+                    int endIndex = workspace.getLive().getStatements().size();
+                    boundaries.add(new CommitRequest.Boundary(endIndex, step.transactionId(), step.commitPoint()));
+                }
+            }
+            SqlError error = new CommitRound(services, state, workspace, boundaries, null).run().error();
+            if (error != null && error.state() != SqlState.UNIQUE_VIOLATION) {
+                throw error.toException();
+            }
+        }
+    }
+
+    private long getLaggingTimestamp() {
+        return timestampsByMillisecond.get(Math.max(0, timestampsByMillisecond.size() - 1 - LAG_MILLIS));
+    }
+
+    private static ClusterState createState() {
+        Catalog catalog = Catalog.INITIAL;
+        for (String sql : FreightMix.SCHEMA) {
+            for (DdlStep step : FreightMix.planDdl(sql, catalog)) {
+                catalog = step.apply(catalog, StatementContext.EMPTY).catalog();
+            }
+        }
+        Topology topology = new Topology(
+                1,
+                Map.of(1, new Topology.Node(1, ADDRESS, Set.of(Topology.Role.WORKER))),
+                Collections.nCopies(PARTITION_COUNT, List.of(1)));
+        return ClusterState.INITIAL
+                .apply(new ControlRecord.TopologyChanged(topology))
+                .apply(new ControlRecord.CatalogChanged(catalog))
+                .applyEntry(1_800_000_000_000_000L, Bytes.EMPTY);
+    }
+}
