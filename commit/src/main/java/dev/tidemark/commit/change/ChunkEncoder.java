@@ -7,16 +7,13 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.sql.expression.Evaluator;
-import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a {@link RowLocalWrite} on one page of its scan, so that the gateway only forwards bytes. Rows that fail, and
@@ -29,7 +26,7 @@ public final class ChunkEncoder {
     private static final int ROWS_PER_TIMEOUT_CHECK = 64;
 
     private final RowLocalWrite write;
-    private final Evaluator[] evaluators;
+    private final Evaluator evaluator;
     private final ChunkBuffers buffers;
     private final Map<Integer, KeyBounds> newKeyBounds = new TreeMap<>();
     private final List<Row> returningRows = new ArrayList<>();
@@ -38,9 +35,7 @@ public final class ChunkEncoder {
 
     private ChunkEncoder(RowLocalWrite write, int partitionCount) {
         this.write = write;
-        evaluators = write.steps().stream()
-                .map(step -> ExpressionCompiler.compile(step.expression()))
-                .toArray(Evaluator[]::new);
+        evaluator = RowLocalWrite.compileSteps(write.steps());
         buffers = new ChunkBuffers(partitionCount, Integer.MAX_VALUE);
     }
 
@@ -71,7 +66,7 @@ public final class ChunkEncoder {
     private boolean tryEncodeRow(Row row) {
         Row output;
         try {
-            output = evaluateSteps(row);
+            output = (Row) evaluator.evaluate(row, StatementContext.EMPTY);
         } catch (SqlException _) {
             return false;
         }
@@ -90,19 +85,6 @@ public final class ChunkEncoder {
             returningBytes += returningRow.getEncoded().length;
         }
         return true;
-    }
-
-    /** Returns null if a filter rejects {@code input}. */
-    private @Nullable Row evaluateSteps(Row input) {
-        Row row = input;
-        for (int index = 0; index < evaluators.length; index++) {
-            if (!write.steps().get(index).isFilter()) {
-                row = (Row) Objects.requireNonNull(evaluators[index].evaluate(row, StatementContext.EMPTY));
-            } else if (!evaluators[index].isTrue(row, StatementContext.EMPTY)) {
-                return null;
-            }
-        }
-        return row;
     }
 
     private void addUpdate(TableUpdate update) {

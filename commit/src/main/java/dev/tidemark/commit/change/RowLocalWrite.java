@@ -1,8 +1,11 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.expression.StatementContext;
@@ -10,6 +13,7 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.view.LinearPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +39,26 @@ public record RowLocalWrite(int scannedTableId, List<Step> steps, TableDefinitio
         return new RowLocalWrite(scan.tableId(), steps, target);
     }
 
-    private static Plan.@Nullable Scan collectSteps(Plan plan, List<Step> steps) {
+    /** Returns a function from a scanned row to the output row of {@code steps}, which is null if a filter rejects it. */
+    static Evaluator compileSteps(List<Step> steps) {
+        Step[] stepArray = steps.toArray(Step[]::new);
+        Evaluator[] evaluators = ExpressionCompiler.compileAll(
+                steps.stream().map(Step::expression).toList());
+        return (input, context) -> {
+            Row row = input;
+            for (int index = 0; index < evaluators.length; index++) {
+                if (!stepArray[index].isFilter()) {
+                    row = (Row) Objects.requireNonNull(evaluators[index].evaluate(row, context));
+                } else if (!evaluators[index].isTrue(row, context)) {
+                    return null;
+                }
+            }
+            return row;
+        };
+    }
+
+    /** Adds the operators of {@code plan} to {@code steps} and returns its scan, or null if it has another shape. */
+    static Plan.@Nullable Scan collectSteps(Plan plan, List<Step> steps) {
         switch (plan) {
             case Plan.Scan scan -> {
                 Expression filter = LinearPlan.collapse(scan).getFilter();

@@ -12,6 +12,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The reads of a small transaction with their rows. Most requests have no conflict, which the summary alone shows.
@@ -31,11 +32,11 @@ public record CarriedReads(Bytes summary, Bytes encoded) {
     public interface ChangeFilter {
         boolean mayHaveChangedTable(int tableId);
 
-        /** Returns whether a row whose primary key has the hash {@code keyHash} may have changed. */
-        boolean mayHaveChangedKey(int tableId, int keyHash);
+        /** Returns a test of whether a row whose primary key has a given hash may have changed. */
+        IntPredicate createKeyFilter(int tableId);
 
-        /** The same for a row whose {@code columns} have a key with the hash {@code keyHash} before or after the change. */
-        boolean mayHaveChangedColumnKey(int tableId, List<Integer> columns, int keyHash);
+        /** The same for a row whose {@code columns} have a key with a given hash before or after the change. */
+        IntPredicate createColumnFilter(int tableId, List<Integer> columns);
     }
 
     public static CarriedReads encode(List<CarriedRead> reads, Catalog catalog) {
@@ -71,12 +72,11 @@ public record CarriedReads(Bytes summary, Bytes encoded) {
                 }
                 continue;
             }
-            List<Integer> columns = kind == COLUMN_READ ? readColumns(reader) : null;
+            IntPredicate keyFilter = kind == COLUMN_READ
+                    ? filter.createColumnFilter(tableId, readColumns(reader))
+                    : filter.createKeyFilter(tableId);
             for (int count = reader.readCount(); count > 0; count--) {
-                int keyHash = reader.readFixedInt();
-                if (columns == null
-                        ? filter.mayHaveChangedKey(tableId, keyHash)
-                        : filter.mayHaveChangedColumnKey(tableId, columns, keyHash)) {
+                if (keyFilter.test(reader.readFixedInt())) {
                     return true;
                 }
             }

@@ -27,6 +27,9 @@ final class ChangeRing {
     /** The difference between two positions that have the same offset in consecutive passes through the data. */
     private static final long LAP = 1L << Integer.SIZE;
 
+    /** A search visits only the changes after its timestamp, which are normally a small part of the ring. */
+    private static final int SLOTS_PER_BUCKET = 4;
+
     private static final int SHORTCUT_SPACING = 16;
     private static final int SEARCH_CACHE_SIZE = 256;
 
@@ -42,7 +45,7 @@ final class ChangeRing {
 
     private final long[] previousInTable;
     private final long[] previousInBucket;
-    private final long[] newestInBucket;
+    private final BucketHeads buckets;
 
     /**
      * A <em>run</em> is consecutive changes of one key in a bucket, as a hot row produces. Each change has its position in its
@@ -76,7 +79,7 @@ final class ChangeRing {
         dataPositions = new long[slotCount];
         previousInTable = new long[slotCount];
         previousInBucket = new long[slotCount];
-        newestInBucket = new long[slotCount];
+        buckets = new BucketHeads(Math.ceilDiv(slotCount, SLOTS_PER_BUCKET));
         runPositions = new int[slotCount];
         shortcuts = new long[slotCount];
         hasSuccessorInRun = new boolean[slotCount];
@@ -152,12 +155,12 @@ final class ChangeRing {
 
     /** Returns whether a change from {@code minSequence} on, which must be in the ring, has a key with {@code keyHash}. */
     boolean containsHash(int tableId, int keyHash, long minSequence) {
-        return findHash(newestInBucket[getBucket(tableId, keyHash)], tableId, keyHash, minSequence) != NONE;
+        return findHash(buckets.getNewest(keyHash + tableId, nextSequence), tableId, keyHash, minSequence) != NONE;
     }
 
     /** Returns the newest change of {@code key} from {@code minSequence} on, which must be in the ring, or {@link #NONE}. */
     long findNewest(int tableId, Bytes key, long minSequence) {
-        return findKey(newestInBucket[getBucket(tableId, key.hashCode())], tableId, key, minSequence);
+        return findKey(buckets.getNewest(key.hashCode() + tableId, nextSequence), tableId, key, minSequence);
     }
 
     /** Returns the net change of {@code key} from {@code minSequence} on, which must be in the ring, or null. */
@@ -214,13 +217,11 @@ final class ChangeRing {
             oldestSequence++;
         }
         int slot = getSlot(nextSequence);
-        int bucket = getBucket(tableId, keyHash);
         timestamps[slot] = timestamp;
         tableIds[slot] = tableId;
         keyHashes[slot] = keyHash;
         dataPositions[slot] = position;
-        previousInBucket[slot] = newestInBucket[bucket];
-        newestInBucket[bucket] = nextSequence;
+        previousInBucket[slot] = buckets.replaceNewest(keyHash + tableId, nextSequence);
         return slot;
     }
 
@@ -269,9 +270,5 @@ final class ChangeRing {
     private boolean hasHash(long sequence, int tableId, int keyHash) {
         int slot = getSlot(sequence);
         return keyHashes[slot] == keyHash && tableIds[slot] == tableId;
-    }
-
-    private int getBucket(int tableId, int keyHash) {
-        return (keyHash + tableId) & slotMask;
     }
 }

@@ -6,6 +6,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.KeyCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * follow, and not at all if none does. Like {@link ChangeRing}, it links entries backward in time and never removes them.
  */
 final class ColumnIndex {
+    private static final int SLOTS_PER_BUCKET = 4;
+
     private final ChangeRing ring;
     private final int slotMask;
     private final long[] sequences;
     private final int[] hashes;
     private final long[] previousInBucket;
-    private final long[] newestInBucket;
+    private final BucketHeads buckets;
     private List<Integer> columns = List.of();
     private int decodedColumnCount;
     private long oldestEntry = 1;
@@ -40,7 +43,7 @@ final class ColumnIndex {
         sequences = new long[slotCount];
         hashes = new int[slotCount];
         previousInBucket = new long[slotCount];
-        newestInBucket = new long[slotCount];
+        buckets = new BucketHeads(Math.ceilDiv(slotCount, SLOTS_PER_BUCKET));
     }
 
     /** Empties the index, and makes it an index of {@code newColumns}. */
@@ -78,7 +81,7 @@ final class ColumnIndex {
      * until {@code visitor} returns true. Returns whether it did.
      */
     boolean findChange(int hash, long minSequence, LongPredicate visitor) {
-        for (long entry = newestInBucket[hash & slotMask];
+        for (long entry = buckets.getNewest(hash, nextEntry);
                 entry >= oldestEntry && sequences[getSlot(entry)] >= minSequence;
                 entry = previousInBucket[getSlot(entry)]) {
             if (hashes[getSlot(entry)] == hash && visitor.test(sequences[getSlot(entry)])) {
@@ -90,8 +93,11 @@ final class ColumnIndex {
 
     private void addChange(long sequence) {
         EncodedChange change = ring.getChange(sequence);
-        Bytes oldKey = encodeKey(change.readOldColumns(decodedColumnCount));
-        Bytes newKey = encodeKey(change.readNewColumns(decodedColumnCount));
+        Row oldRow = change.readOldColumns(decodedColumnCount);
+        Row newRow = change.readNewColumns(decodedColumnCount);
+        boolean isUnchanged = oldRow != null && newRow != null && Arrays.equals(oldRow.getValues(), newRow.getValues());
+        Bytes oldKey = encodeKey(oldRow);
+        Bytes newKey = isUnchanged ? null : encodeKey(newRow);
         if (oldKey != null) {
             addEntry(sequence, oldKey.hashCode());
         }
@@ -108,8 +114,7 @@ final class ColumnIndex {
         }
         sequences[slot] = sequence;
         hashes[slot] = hash;
-        previousInBucket[slot] = newestInBucket[hash & slotMask];
-        newestInBucket[hash & slotMask] = nextEntry++;
+        previousInBucket[slot] = buckets.replaceNewest(hash, nextEntry++);
     }
 
     private @Nullable Bytes encodeKey(@Nullable Row row) {

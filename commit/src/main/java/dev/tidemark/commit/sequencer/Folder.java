@@ -31,6 +31,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -245,13 +246,13 @@ final class Folder {
         }
 
         @Override
-        public boolean mayHaveChangedKey(int tableId, int keyHash) {
-            return tail.mayHaveChangedKey(tableId, keyHash, afterTimestamp);
+        public IntPredicate createKeyFilter(int tableId) {
+            return tail.createKeyFilter(tableId, afterTimestamp);
         }
 
         @Override
-        public boolean mayHaveChangedColumnKey(int tableId, List<Integer> columns, int keyHash) {
-            return tail.mayHaveChangedColumnKey(tableId, columns, keyHash, afterTimestamp, maxDecodedCount);
+        public IntPredicate createColumnFilter(int tableId, List<Integer> columns) {
+            return tail.createColumnFilter(tableId, columns, afterTimestamp, maxDecodedCount);
         }
     }
 }

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,11 +55,16 @@ final class Tail {
 
     /** Appends the remaining changes of {@code changes}. An additive one only invalidates its table. */
     void append(long timestamp, ChangeCursor changes) {
+        TableTail table = null;
+        int tableId = 0;
         while (changes.advance()) {
+            if (table == null || changes.getTableId() != tableId) {
+                tableId = changes.getTableId();
+                table = getTable(tableId);
+            }
             if (changes.isAdditive()) {
-                invalidate(changes.getTableId(), timestamp);
+                invalidate(tableId, timestamp);
             } else {
-                TableTail table = getTable(changes.getTableId());
                 table.newestSequence = ring.append(timestamp, changes, table.newestSequence);
             }
         }
@@ -95,21 +101,28 @@ final class Tail {
 
     /** Returns whether a row whose primary key has the hash {@code keyHash} may have changed after {@code afterTimestamp}. */
     boolean mayHaveChangedKey(int tableId, int keyHash, long afterTimestamp) {
-        return getTable(tableId).lacksAnyChange(afterTimestamp)
-                || ring.containsHash(tableId, keyHash, ring.findFirstSequenceAfter(afterTimestamp));
+        return createKeyFilter(tableId, afterTimestamp).test(keyHash);
     }
 
-    /** The same for a row whose {@code columns} have a key with the hash {@code keyHash} before or after the change. */
-    boolean mayHaveChangedColumnKey(
-            int tableId, List<Integer> columns, int keyHash, long afterTimestamp, int maxDecodedCount) {
-        if (!mayHaveChangedTable(tableId, afterTimestamp)) {
-            return false;
+    /** Returns {@link #mayHaveChangedKey} for many hashes. It is valid until the next change is appended. */
+    IntPredicate createKeyFilter(int tableId, long afterTimestamp) {
+        if (lacksAnyChange(tableId, afterTimestamp)) {
+            return _ -> true;
         }
         long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
-        ColumnIndex index = getTable(tableId).lacksAnyChange(afterTimestamp)
+        return keyHash -> ring.containsHash(tableId, keyHash, minSequence);
+    }
+
+    /** The same for a row whose {@code columns} have a key with a given hash before or after the change. */
+    IntPredicate createColumnFilter(int tableId, List<Integer> columns, long afterTimestamp, int maxDecodedCount) {
+        if (!mayHaveChangedTable(tableId, afterTimestamp)) {
+            return _ -> false;
+        }
+        long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
+        ColumnIndex index = lacksAnyChange(tableId, afterTimestamp)
                 ? null
                 : findIndex(tableId, columns, minSequence, maxDecodedCount);
-        return index == null || index.findChange(keyHash, minSequence, _ -> true);
+        return keyHash -> index == null || index.findChange(keyHash, minSequence, _ -> true);
     }
 
     /** Returns whether the table has changes after {@code afterTimestamp} that were staged or have been evicted. */

@@ -50,8 +50,10 @@ final class FreightMix {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<String, ExecutablePlan> plans = new HashMap<>();
-    private final String insertEvents = "INSERT INTO shipment_events VALUES " + repeatRow("(?, ?, ?, 'scanned', ?)", INGEST_BATCH_SIZE);
-    private final String insertHolds = "INSERT INTO holds VALUES " + repeatRow("(?, ?, 'customs', now())", INGEST_BATCH_SIZE / 100);
+    private final String insertEvents =
+            "INSERT INTO shipment_events VALUES " + repeatRow("(?, ?, ?, 'scanned', ?)", INGEST_BATCH_SIZE);
+    private final String insertHolds =
+            "INSERT INTO holds VALUES " + repeatRow("(?, ?, 'customs', now())", INGEST_BATCH_SIZE / 100);
     private final String upsertShipments = "INSERT INTO shipments VALUES "
             + repeatRow("(?, ?, ?, 1, 'in_transit', 'city-1234', now(), 1)", INGEST_BATCH_SIZE / 10)
             + " ON CONFLICT (id) DO UPDATE SET depot_id = excluded.depot_id, status = excluded.status,"
@@ -85,7 +87,9 @@ final class FreightMix {
     }
 
     static List<DdlStep> planDdl(String sql, Catalog catalog) {
-        return ((Action.Ddl) PLANNER.plan(StatementParser.parse(sql).getFirst(), catalog, List.of()).action()).steps();
+        return ((Action.Ddl) PLANNER.plan(StatementParser.parse(sql).getFirst(), catalog, List.of())
+                        .action())
+                .steps();
     }
 
     List<Step> drawSteps(Kind kind) {
@@ -109,8 +113,10 @@ final class FreightMix {
                         depotId,
                         drawZipfKey() % TRUCK_COUNT);
             case BLIND_PIPELINE -> drawPipeline(random.nextInt(20, 51), _ -> true, false, this::drawZipfKey);
-            case SPLIT_PIPELINE -> drawPipeline(random.nextInt(20, 51), index -> index % 5 < 2, true, this::drawZipfKey);
-            case ATOMIC_PIPELINE -> drawPipeline(random.nextInt(20, 51), index -> index % 5 < 2, false, this::drawZipfKey);
+            case SPLIT_PIPELINE ->
+                drawPipeline(random.nextInt(20, 51), index -> index % 5 < 2, true, this::drawZipfKey);
+            case ATOMIC_PIPELINE ->
+                drawPipeline(random.nextInt(20, 51), index -> index % 5 < 2, false, this::drawZipfKey);
             case INGEST -> drawIngest();
             case UPSERT -> drawUpsert();
             case EXPIRY -> createSingleStep("DELETE FROM shipment_events WHERE recorded_at < $1", EPOCH_MICROS);
@@ -185,7 +191,8 @@ final class FreightMix {
         return new Statement(
                 catalog -> plans.computeIfAbsent(sql, _ -> {
                     List<SqlType> types = Collections.nCopies(parameters.length, SqlType.INT8);
-                    Action action = PLANNER.plan(StatementParser.parse(sql).getFirst(), catalog, types).action();
+                    Action action = PLANNER.plan(StatementParser.parse(sql).getFirst(), catalog, types)
+                            .action();
                     return ExecutablePlan.compile(((Action.Write) action).plan(), catalog);
                 }),
                 new StatementContext(Row.of(parameters), EPOCH_MICROS, random.nextLong(), Map.of()),

@@ -49,9 +49,10 @@ final class FreightStore {
             for (PartitionRecord record : LogFormat.decodeSection(section.data())) {
                 if (record instanceof PartitionRecord.Changes changes
                         && catalog.getTable(changes.tableId()).name().equals("shipments")) {
-                    changes.changes().forEach(change -> shipmentVersions
-                            .computeIfAbsent(change.key(), _ -> new TreeMap<>())
-                            .put(changes.timestamp(), change.newRow()));
+                    changes.changes()
+                            .forEach(change -> shipmentVersions
+                                    .computeIfAbsent(change.key(), _ -> new TreeMap<>())
+                                    .put(changes.timestamp(), change.newRow()));
                 }
             }
         }
@@ -91,7 +92,8 @@ final class FreightStore {
         }
         long step = equal.columns().equals(table.primaryKey()) ? FreightMix.SHIPMENT_COUNT : FreightMix.TRUCK_COUNT;
         return equal.keys().stream()
-                .flatMapToLong(key -> LongStream.iterate(decodeKey(key), id -> id < FreightMix.SHIPMENT_COUNT, id -> id + step))
+                .flatMapToLong(key ->
+                        LongStream.iterate(decodeKey(key), id -> id < FreightMix.SHIPMENT_COUNT, id -> id + step))
                 .mapToObj(id -> getShipment(id, timestamp))
                 .filter(RowSelector.compile(spec)::matchesFilter);
     }
@@ -102,7 +104,15 @@ final class FreightStore {
         String status = id / FreightMix.TRUCK_COUNT % 5 == 4 ? "delivered" : "in_transit";
         return version != null
                 ? version.getValue()
-                : Row.of(id, id % FreightMix.TRUCK_COUNT, id % 500, id % 40, status, "city-" + id % 5000, FreightMix.EPOCH_MICROS, 0L);
+                : Row.of(
+                        id,
+                        id % FreightMix.TRUCK_COUNT,
+                        id % 500,
+                        id % 40,
+                        status,
+                        "city-" + id % 5000,
+                        FreightMix.EPOCH_MICROS,
+                        0L);
     }
 
     /** The key of an integer that is not negative is a tag and its significant bytes. */

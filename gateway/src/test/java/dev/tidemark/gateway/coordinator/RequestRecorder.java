@@ -107,7 +107,9 @@ final class RequestRecorder implements Transport, LeaderCaller {
             return CompletableFuture.completedFuture((R) new SequencerProtocol.StateResponse(
                     getLaggingTimestamp(), initialState.catalog(), initialState.topology(), 0));
         }
-        requestsByMillisecond.getLast().add(SequencerProtocol.SUBMIT.requestCodec().encode(submission));
+        requestsByMillisecond
+                .getLast()
+                .add(SequencerProtocol.SUBMIT.requestCodec().encode(submission));
         CompletableFuture<SequencerResponse> response = new CompletableFuture<>();
         sequencer.submit(submission, response);
         for (Batch batch = sequencer.pollBatch(); batch != null; batch = sequencer.pollBatch()) {
@@ -119,8 +121,12 @@ final class RequestRecorder implements Transport, LeaderCaller {
 
     @Override
     @SuppressWarnings("unchecked")
-    public <Q, R> CompletableFuture<R> call(NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
-        return CompletableFuture.completedFuture((R) store.read((WorkerProtocol.ReadRequest) request, initialState.catalog()));
+    public <Q, R> CompletableFuture<R> call(
+            NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        return CompletableFuture.completedFuture((R)
+                (request instanceof WorkerProtocol.ReadRequest read
+                        ? store.read(read, initialState.catalog())
+                        : new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0)));
     }
 
     @Override
@@ -145,7 +151,9 @@ final class RequestRecorder implements Transport, LeaderCaller {
                     boundaries.add(new CommitRequest.Boundary(endIndex, step.transactionId(), step.commitPoint()));
                 }
             }
-            SqlError error = new CommitRound(services, state, workspace, boundaries, null).run().error();
+            SqlError error = new CommitRound(services, state, workspace, boundaries, null)
+                    .run()
+                    .error();
             if (error != null && error.state() != SqlState.UNIQUE_VIOLATION) {
                 throw error.toException();
             }

@@ -38,7 +38,8 @@ final class SequencerBenchmark {
         int durationMillis = Integer.parseInt(arguments[0]);
         Set<FreightMix.Kind> kinds = EnumSet.noneOf(FreightMix.Kind.class);
         Arrays.stream(arguments).skip(2).map(FreightMix.Kind::valueOf).forEach(kinds::add);
-        RequestRecorder recorder = new RequestRecorder(kinds.isEmpty() ? FreightMix.Kind.FREIGHT : kinds, durationMillis);
+        RequestRecorder recorder =
+                new RequestRecorder(kinds.isEmpty() ? FreightMix.Kind.FREIGHT : kinds, durationMillis);
         long requestBytes = recorder.getRequestsByMillisecond().stream()
                 .flatMap(List::stream)
                 .mapToLong(request -> request.length)
@@ -63,7 +64,10 @@ final class SequencerBenchmark {
         Thread.ofPlatform().name("decoder").daemon().start(() -> {
             for (List<byte[]> requests : recorder.getRequestsByMillisecond()) {
                 Uninterruptibles.putUninterruptibly(
-                        decoded, requests.stream().map(SequencerProtocol.SUBMIT.requestCodec()::decode).toList());
+                        decoded,
+                        requests.stream()
+                                .map(SequencerProtocol.SUBMIT.requestCodec()::decode)
+                                .toList());
             }
         });
         SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
@@ -73,8 +77,8 @@ final class SequencerBenchmark {
         for (int count = recorder.getRequestsByMillisecond().size(); count > 0; count--) {
             logBytes += orderRequests(sequencer, decoded.take());
         }
-        Replay replay =
-                new Replay(THREADS.getCurrentThreadCpuTime() - startNanos, sequencer.getLastTimestamp(), logBytes, metrics);
+        Replay replay = new Replay(
+                THREADS.getCurrentThreadCpuTime() - startNanos, sequencer.getLastTimestamp(), logBytes, metrics);
         Verify.verify(
                 replay.lastTimestamp() == recorder.getLastTimestamp(),
                 "the replay ended at timestamp %s, but the recording at %s",
