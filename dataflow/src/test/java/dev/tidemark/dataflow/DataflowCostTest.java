@@ -137,7 +137,7 @@ class DataflowCostTest {
                 INDEXED, 2, LongStream.range(0, 7).boxed().toList());
         try (Dataflow dataflow = startLive(
                 new Plan.TopK(groups, List.of(2), List.of(new SortKey(3, false, false)), createConstant(1L), null))) {
-            assertThat(database.getReturnedRowCount()).isLessThan(ROW_COUNT / 2);
+            assertThat(database.getReturnedRowCount()).isLessThan(1000);
             database.beginTransaction();
             database.deleteRow(INDEXED, Row.of(2L));
             database.deleteRow(INDEXED, Row.of(ROW_COUNT - 1L));

@@ -3,6 +3,7 @@ package dev.tidemark.dataflow.operator;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) implements Node {
     /** So few groups are read one by one without looking at their size. */
     private static final int MAX_UNPROBED_GROUP_COUNT = 4;
+
+    private static final int SAMPLED_GROUP_COUNT = 3;
 
     /** Groups with more rows than this on average, beyond the limit, are large. */
     private static final int MAX_SMALL_GROUP_ROW_COUNT = 100;
@@ -60,23 +63,40 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
                 return loadWholeGroups(keys, timestamp);
             }
             if (!hasLargeGroups && condition.keys().size() > MAX_UNPROBED_GROUP_COUNT) {
-                List<Update> rows = Cursors.tryCollect(
-                        loadWholeGroups(keys, timestamp),
-                        Math.min(1 << 18, condition.keys().size() * (MAX_SMALL_GROUP_ROW_COUNT + limit)));
+                List<Update> rows = areSampledGroupsLarge(condition, timestamp)
+                        ? null
+                        : Cursors.tryCollect(
+                                loadWholeGroups(keys, timestamp),
+                                Math.min(1 << 18, condition.keys().size() * (MAX_SMALL_GROUP_ROW_COUNT + limit)));
                 if (rows != null) {
                     return UpdateCursor.of(rows);
                 }
                 wholeGroupReader = null;
                 hasLargeGroups = true;
             }
+            // The groups share the slack, so that a statement that reads many of them still fits a commit request.
+            int slack = Math.ceilDiv(
+                    execution.getLimits().topRowsSlack(),
+                    Math.max(1, condition.keys().size()));
             List<Operator> readers = condition.keys().stream()
-                    .map(key ->
-                            topRows.start(execution, new KeyCondition.Equal(condition.columns(), Set.of(key)), limit))
+                    .map(key -> topRows.start(
+                            execution, new KeyCondition.Equal(condition.columns(), Set.of(key)), limit, slack))
                     .toList();
             if (execution.isLive()) {
                 groupReaders.addAll(readers);
             }
             return Cursors.openAll(readers, reader -> reader.load(null, timestamp));
+        }
+
+        /** Spares large groups the attempt to read them whole, which would also put all their rows into the read set. */
+        private boolean areSampledGroupsLarge(KeyCondition.Equal condition, long timestamp) {
+            long maxRowCount = MAX_SMALL_GROUP_ROW_COUNT + limit;
+            return condition.keys().stream().limit(SAMPLED_GROUP_COUNT).allMatch(key -> {
+                ReadSpec group = access.createSpec(
+                        new KeyCondition.Equal(condition.columns(), Set.of(key)), execution.getContext());
+                ReadSpec hint = topRows.createTopRowsSpec(group, maxRowCount + 1, true);
+                return Cursors.tryCollect(execution.getSource().read(hint, timestamp), maxRowCount) == null;
+            });
         }
 
         private UpdateCursor loadWholeGroups(@Nullable List<Row> keys, long timestamp) {

@@ -40,12 +40,30 @@ record TopRowsNode(
         long limit = window.evaluate(execution.getContext()).end();
         return limit > MAX_LIMIT
                 ? applyPipeline(ScanNode.createForRows(access)).start(execution)
-                : start(execution, access.evaluateAccessPath(execution.getContext()), limit);
+                : start(
+                        execution,
+                        access.evaluateAccessPath(execution.getContext()),
+                        limit,
+                        execution.getLimits().topRowsSlack());
     }
 
-    /** Starts an operator for the first {@code limit} rows that stem from scanned rows that satisfy {@code condition}. */
-    Operator start(Execution execution, KeyCondition condition, long limit) {
-        return new TopRowsOperator(execution, condition, limit);
+    /**
+     * Starts an operator for the first {@code limit} rows that stem from scanned rows that satisfy {@code condition}.
+     * It tracks {@code initialSlack} further rows.
+     */
+    Operator start(Execution execution, KeyCondition condition, long limit, int initialSlack) {
+        return new TopRowsOperator(execution, condition, limit, initialSlack);
+    }
+
+    /** Returns the read of the first {@code rowCount} rows of {@code selection}. */
+    ReadSpec createTopRowsSpec(ReadSpec selection, long rowCount, boolean isHint) {
+        List<SortKey> totalOrder =
+                RowOrder.appendColumns(order, access.getTable().primaryKey());
+        return new ReadSpec(
+                selection.tableId(),
+                selection.condition(),
+                selection.filter(),
+                new ReadSpec.TopRows(totalOrder, rowCount, isHint));
     }
 
     private Node applyPipeline(Node scan) {
@@ -56,6 +74,7 @@ record TopRowsNode(
         private final Execution execution;
         private final ReadSpec selection;
         private final long limit;
+        private final int initialSlack;
         private final Operator output;
 
         /** The last row of the tracked interval, and of the one before the latest extension. Null is an open end. */
@@ -66,7 +85,8 @@ record TopRowsNode(
         private long outputRowCount;
         private long slack;
 
-        TopRowsOperator(Execution execution, KeyCondition condition, long limit) {
+        TopRowsOperator(Execution execution, KeyCondition condition, long limit, int initialSlack) {
+            this.initialSlack = initialSlack;
             this.execution = execution;
             this.selection = access.createSpec(condition, execution.getContext());
             this.limit = limit;
@@ -97,7 +117,7 @@ record TopRowsNode(
 
         /** Loads further intervals until enough rows are tracked. The result is exact whatever the hints were. */
         private UpdateCursor extendCutoff(long timestamp) {
-            slack = execution.getLimits().topRowsSlack();
+            slack = initialSlack;
             return Cursors.flatten(
                     () -> complete || outputRowCount >= limit ? null : loadNextInterval(timestamp), () -> {});
         }
@@ -125,11 +145,7 @@ record TopRowsNode(
         }
 
         private UpdateCursor readTopRows(ReadSpec spec, long rowCount, boolean isHint, long timestamp) {
-            ReadSpec.Reduction firstRows = new ReadSpec.TopRows(
-                    RowOrder.appendColumns(order, access.getTable().primaryKey()), rowCount, isHint);
-            return execution
-                    .getSource()
-                    .read(new ReadSpec(spec.tableId(), spec.condition(), spec.filter(), firstRows), timestamp);
+            return execution.getSource().read(createTopRowsSpec(spec, rowCount, isHint), timestamp);
         }
 
         private ReadSpec createInterval(@Nullable Row after, @Nullable Row last) {

@@ -50,7 +50,8 @@ public record ReadSpec(
      * Returns at least the first {@code limit} selected rows in {@code order}, with ties broken by primary key. The result
      * cannot be caught up.
      *
-     * @param isHint whether the reader only chooses other reads by the result. Otherwise it depends on the whole selection.
+     * @param isHint whether the reader only chooses other reads by the result, which may then lack some of the first rows.
+     *     Otherwise the reader depends on the whole selection.
      */
     public record TopRows(List<SortKey> order, long limit, boolean isHint) implements Reduction {}
 }

@@ -14,11 +14,18 @@ import org.jspecify.annotations.Nullable;
  * How the key order of a keyspace provides the first keys of a requested order.
  *
  * @param fixedColumns the key columns that precede those of {@code orderPrefix}; the match holds where they are constant
+ * @param limit the number of first rows to read from one partition
  */
 record OrderMatch(List<Integer> fixedColumns, List<SortKey> orderPrefix, long limit) {
+    private static final int HINT_SLACK_ROW_COUNT = 4;
+
     /** Returns the longest match that skips at most {@code maxFixedCount} of {@code keyColumns}, or null. */
     static @Nullable OrderMatch find(
-            TableDefinition table, List<Integer> keyColumns, int maxFixedCount, ReadSpec.TopRows top) {
+            TableDefinition table,
+            List<Integer> keyColumns,
+            int maxFixedCount,
+            ReadSpec.TopRows top,
+            int partitionCount) {
         List<SortKey> order = RowOrder.appendColumns(top.order(), table.primaryKey());
         OrderMatch best = null;
         for (int fixedCount = 0; fixedCount <= maxFixedCount; fixedCount++) {
@@ -29,10 +36,20 @@ record OrderMatch(List<Integer> fixedColumns, List<SortKey> orderPrefix, long li
                 length++;
             }
             if (length > getLength(best)) {
-                best = new OrderMatch(keyColumns.subList(0, fixedCount), order.subList(0, length), top.limit());
+                best = new OrderMatch(
+                        keyColumns.subList(0, fixedCount),
+                        order.subList(0, length),
+                        computePartitionLimit(top, partitionCount));
             }
         }
         return best;
+    }
+
+    /** Rows are spread by hash, so twice a partition's share of the first rows nearly always holds all that it has of them. */
+    private static long computePartitionLimit(ReadSpec.TopRows top, int partitionCount) {
+        return top.isHint()
+                ? Math.min(top.limit(), 2 * top.limit() / partitionCount + HINT_SLACK_ROW_COUNT)
+                : top.limit();
     }
 
     static int getLength(@Nullable OrderMatch match) {

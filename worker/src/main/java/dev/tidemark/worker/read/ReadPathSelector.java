@@ -80,7 +80,7 @@ final class ReadPathSelector {
             int fixedCount = covers(keyColumns, spec.condition())
                     ? getColumns(spec.condition()).size()
                     : 0;
-            order = OrderMatch.find(table, keyColumns, fixedCount, top);
+            order = OrderMatch.find(table, keyColumns, fixedCount, top, partitionCount);
         }
         return createPath(source, keyColumns, spec.condition(), order);
     }
