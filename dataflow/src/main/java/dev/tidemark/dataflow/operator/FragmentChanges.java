@@ -13,9 +13,11 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.view.LinearPlan;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Computes the additive rows that a maintainer adds to one stored copy of a view fragment. Any thread may use it. */
 public final class FragmentChanges {
@@ -24,11 +26,26 @@ public final class FragmentChanges {
     private final Node rows;
     private final List<SqlType> rowTypes;
 
+    /** Whether {@link #rows} yields additive rows that the replicas of the input have summed, and not the input rows. */
+    private final boolean isAccumulatedByReplicas;
+
     public FragmentChanges(ViewFragment fragment, TableDefinition.Index copy, Catalog catalog) {
         this.fragment = fragment;
         this.copy = copy;
-        this.rows = new NodeCompiler(catalog).compile(Optimizer.replan(fragment.rows(), catalog));
         this.rowTypes = fragment.rows().types();
+        NodeCompiler compiler = new NodeCompiler(catalog);
+        Plan plan = Optimizer.replan(fragment.rows(), catalog);
+        LinearPlan linear = LinearPlan.collapse(plan);
+        // Replicas would count an error in its group, while readers look for errors in one row.
+        this.isAccumulatedByReplicas = linear.source() instanceof Plan.Scan
+                && Stream.concat(linear.conjuncts().stream(), linear.outputs().stream())
+                        .noneMatch(LinearPlan::canFail);
+        this.rows = isAccumulatedByReplicas
+                ? ScanNode.createForAccumulation(
+                        compiler.createAccess((Plan.Scan) linear.getFilteredSource(), List.of()),
+                        fragment.createAccumulation(copy, linear.getFilter(), linear.outputs()),
+                        0)
+                : compiler.compile(plan);
     }
 
     /** Returns whether {@code failure} means that a range of changes is no longer retained, or too large to hold. */
@@ -56,6 +73,9 @@ public final class FragmentChanges {
     }
 
     private UpdateCursor accumulate(UpdateCursor updates, Execution execution) {
+        if (isAccumulatedByReplicas) {
+            return Cursors.withCloseAction(updates, execution::close);
+        }
         Accumulator accumulator =
                 new Accumulator(fragment.createAccumulation(copy, null, LinearPlan.createColumns(rowTypes)));
         UpdateCursor validRows = execution.mapUpdates(updates, (update, output) -> {
