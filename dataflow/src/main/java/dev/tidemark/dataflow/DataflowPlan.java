@@ -26,12 +26,14 @@ public final class DataflowPlan {
     private final int width;
     private final boolean linear;
     private final boolean stateless;
+    private final boolean indexed;
 
     private DataflowPlan(Plan plan, Catalog catalog) {
         this.root = new NodeCompiler(catalog).compile(plan);
         this.width = plan.types().size();
         this.linear = PlanAnalysis.isLinear(plan);
         this.stateless = linear || new PlanAnalysis(catalog).isStateless(plan);
+        this.indexed = new PlanAnalysis(catalog).isIndexedEvaluation(plan);
     }
 
     public static DataflowPlan compile(Plan plan, Catalog catalog) {
@@ -45,6 +47,11 @@ public final class DataflowPlan {
     /** Returns whether each output row is a function of at most one stored row, so that advancing needs no other read. */
     public boolean isLinear() {
         return linear;
+    }
+
+    /** Returns whether hydration reads only by equality on keys and indexes, and scans no range. */
+    public boolean isIndexed() {
+        return indexed;
     }
 
     /** Returns whether the plan has only linear operators and indexed joins, so that hydration gains it no needed state. */

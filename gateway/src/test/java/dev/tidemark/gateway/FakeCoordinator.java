@@ -219,7 +219,7 @@ final class FakeCoordinator implements Coordinator {
         }
 
         @Override
-        public StatementResult buffer(Statement statement, Cancellation cancellation) {
+        public StatementResult buffer(Statement statement, TransactionId.Request requestId, Cancellation cancellation) {
             bufferCount.incrementAndGet();
             evaluated.add(evaluateStatement(statement, null, cancellation));
             return evaluated.getLast().result();

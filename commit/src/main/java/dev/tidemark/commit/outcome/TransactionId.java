@@ -29,9 +29,12 @@ public sealed interface TransactionId {
         @Override
         public @Nullable TransactionId findFollower(int distance) {
             Numbered numbered = parseNumber();
-            return numbered.number() % BLOCK_SIZE == 1 && distance < BLOCK_SIZE
-                    ? createNumbered(numbered.text(), numbered.number() + distance)
-                    : null;
+            if (numbered.number() % BLOCK_SIZE != 1 || distance >= BLOCK_SIZE) {
+                return null;
+            }
+            // The last block overflows.
+            int number = numbered.number() + distance;
+            return number > 0 ? createNumbered(numbered.text(), number) : null;
         }
 
         /** Returns the only id whose follower this one can be, or an equal id if there is none. */

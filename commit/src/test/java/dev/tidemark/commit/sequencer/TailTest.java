@@ -91,6 +91,28 @@ class TailTest {
     }
 
     @Test
+    void keepsApartKeysWithTheSameHash() {
+        Map<Integer, Long> idsByHash = new HashMap<>();
+        long secondId = 1L << 40;
+        while (idsByHash.putIfAbsent(KeyCodec.encode(secondId).hashCode(), secondId) == null) {
+            secondId += 1_000_003;
+        }
+        long firstId = idsByHash.get(KeyCodec.encode(secondId).hashCode());
+        Tail tail = new Tail(0, 1 << 20);
+        appendChange(tail, 1, new RowChange(KeyCodec.encode(firstId), null, Row.of(firstId, 1L)));
+        assertThat(tail.findNewestChange(TABLE.id(), KeyCodec.encode(secondId), 0))
+                .isNull();
+
+        appendChange(tail, 2, new RowChange(KeyCodec.encode(secondId), null, Row.of(secondId, 2L)));
+        appendChange(tail, 3, new RowChange(KeyCodec.encode(firstId), Row.of(firstId, 1L), Row.of(firstId, 3L)));
+
+        assertThat(tail.select(createKeyRead(0, firstId), TABLE, 0, MAX_DECODED_COUNT))
+                .containsExactly(new Update(Row.of(firstId, 3L), 1));
+        assertThat(tail.select(createKeyRead(0, secondId), TABLE, 0, MAX_DECODED_COUNT))
+                .containsExactly(new Update(Row.of(secondId, 2L), 1));
+    }
+
+    @Test
     void decodesEachChangeOnceForAllEqualityReads() {
         Tail tail = new Tail(0, 1 << 20);
         for (long id = 1; id <= 500; id++) {

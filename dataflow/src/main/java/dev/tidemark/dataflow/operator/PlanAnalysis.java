@@ -85,7 +85,7 @@ public final class PlanAnalysis {
     }
 
     /** Returns whether evaluating all of {@code plan} starts from index equalities and scans no table. */
-    boolean isIndexedEvaluation(Plan plan) {
+    public boolean isIndexedEvaluation(Plan plan) {
         return switch (plan) {
             case Plan.Scan scan -> scan.access() instanceof AccessPath.Equal;
             case Plan.ViewScan scan -> scan.access() instanceof AccessPath.Equal;

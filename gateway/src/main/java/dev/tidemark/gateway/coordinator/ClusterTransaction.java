@@ -1,9 +1,11 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.QueryEnvironment;
 import dev.tidemark.commit.change.ValidatedSource;
+import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Limits;
@@ -30,6 +32,12 @@ final class ClusterTransaction implements Transaction {
     private @Nullable Workspace workspace;
     /** Why the transaction can only roll back. */
     private @Nullable SqlError fatalError;
+
+    /** Present once the transaction has turned out to repeat a committed one. It then has no workspace. */
+    private @Nullable Resubmission resubmission;
+
+    /** {@code collision} is the error of the write that met a row of the first submission. */
+    private record Resubmission(Outcome outcome, SqlError collision) {}
 
     ClusterTransaction(Services services, TransactionOptions options) {
         this.services = services;
@@ -66,14 +74,51 @@ final class ClusterTransaction implements Transaction {
     @Override
     public void prefetch(List<Statement> statements, Cancellation cancellation) {
         enter(cancellation);
+        if (resubmission != null) {
+            return;
+        }
         Workspace current = openWorkspace();
         statements.stream().takeWhile(statement -> statement.input() == null).forEach(current::add);
         current.getLive().prefetch();
     }
 
     @Override
-    public StatementResult buffer(Statement statement, Cancellation cancellation) {
+    public StatementResult buffer(
+            Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
         enter(cancellation);
+        if (resubmission != null) {
+            return replayWrite(statement, resubmission);
+        }
+        try {
+            return evaluateWrite(statement);
+        } catch (SqlException e) {
+            Outcome outcome = requestId != null && e.getState() == SqlState.UNIQUE_VIOLATION
+                    ? OutcomeReader.open(state.getSource(), List.of(requestId), getReadTimestamp())
+                            .await()
+                            .get(requestId)
+                    : null;
+            if (outcome == null || !outcome.committed()) {
+                throw e;
+            }
+            closeWorkspace();
+            fatalError = null;
+            resubmission = new Resubmission(outcome, e.getError());
+            return replayWrite(statement, resubmission);
+        }
+    }
+
+    private StatementResult replayWrite(Statement statement, Resubmission first) {
+        if (statement.input() != null) {
+            statement.input().drain(_ -> {});
+        }
+        ExecutablePlan plan = statement.planner().apply(takeSnapshot().catalog());
+        StatementResult result = RecordedOutcomes.replayStatement(
+                LiveStatement.create(plan, statement.context(), null), first.outcome(), bufferedSteps.size());
+        bufferedSteps.add(new Step(statement, null, false));
+        return result;
+    }
+
+    private StatementResult evaluateWrite(Statement statement) {
         Workspace current = openWorkspace();
         LiveTransaction live = current.getLive();
         int index = bufferedSteps.size();
@@ -115,9 +160,9 @@ final class ClusterTransaction implements Transaction {
     @Override
     public void rollBackTo(int bufferedStatementCount) {
         bufferedSteps.subList(bufferedStatementCount, bufferedSteps.size()).clear();
-        if (workspace != null && bufferedStatementCount == 0) {
-            workspace.close();
-            workspace = null;
+        if (bufferedStatementCount == 0) {
+            closeWorkspace();
+            resubmission = null;
             fatalError = null;
         } else if (workspace != null) {
             discardAfter(workspace, bufferedStatementCount);
@@ -134,6 +179,9 @@ final class ClusterTransaction implements Transaction {
                     List.of(), 0, List.of(), null, 0, state.getProgress().statistics());
         }
         allSteps.add(new Step(allSteps.removeLast().statement(), lastId, true));
+        if (resubmission != null) {
+            openWorkspace().markResubmitted(resubmission.collision());
+        }
         Workspace started = workspace != null || !state.getQueryReads().isEmpty() ? openWorkspace() : null;
         if (started != null) {
             discardAfter(started, bufferedSteps.size());
@@ -162,11 +210,15 @@ final class ClusterTransaction implements Transaction {
 
     @Override
     public void close() {
-        if (workspace != null) {
-            workspace.close();
-        }
+        closeWorkspace();
         if (snapshot != null) {
             snapshot.close();
+        }
+    }
+
+    private void closeWorkspace() {
+        if (workspace != null) {
+            workspace.close();
         }
         workspace = null;
     }

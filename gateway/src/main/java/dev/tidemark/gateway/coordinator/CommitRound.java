@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.PlanDigest;
@@ -68,6 +69,15 @@ final class CommitRound {
     RoundResult run() {
         state.setPhase(Progress.Phase.READING);
         live.markComplete();
+        if (workspace.getResubmissionError() != null || mayScan()) {
+            RoundResult recorded = replayIfRecorded(openRequestOutcomes());
+            if (recorded != null) {
+                return recorded;
+            }
+            if (workspace.getResubmissionError() != null) {
+                throw workspace.getResubmissionError().toException();
+            }
+        }
         while (true) {
             OutcomeReader recordedOutcomes = openRequestOutcomes();
             live.prefetch();
@@ -80,6 +90,16 @@ final class CommitRound {
                 return result;
             }
         }
+    }
+
+    /** Returns whether evaluating may take much longer than reading the outcomes first. Streamed input must be read anyway. */
+    private boolean mayScan() {
+        boolean scans = false;
+        for (LiveStatement statement : live.getStatements()) {
+            ExecutablePlan plan = statement.getPlan();
+            scans |= plan != null && !plan.getDataflow().isIndexed();
+        }
+        return scans && !workspace.hasUnreadInput();
     }
 
     /**

@@ -13,9 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a round from the outcomes that its transaction ids already have, instead of running it again. */
 final class RecordedOutcomes {
+    private static final String OTHER_STATEMENTS = "was committed by a transaction with other statements";
+
     private RecordedOutcomes() {}
 
     /** Returns the result of the leading transactions that are committed. {@code outcomes} must not be empty. */
@@ -29,7 +32,7 @@ final class RecordedOutcomes {
                 break;
             }
             if (outcome.outputs().size() != boundary.endIndex() - results.size()) {
-                throw refuse(outcome, "was committed by a transaction with other statements");
+                throw refuse(outcome, OTHER_STATEMENTS);
             }
             outcome.outputs()
                     .forEach(output ->
@@ -44,15 +47,21 @@ final class RecordedOutcomes {
                     .orElseThrow();
             throw refuse(
                     outcome,
-                    outcome.committed()
-                            ? "was committed by a transaction with other statements"
-                            : "was reported as not_committed and can never commit");
+                    outcome.committed() ? OTHER_STATEMENTS : "was reported as not_committed and can never commit");
         }
         return new RoundResult(results, results.size(), timestamps, null, 0);
     }
 
+    /** Returns the recorded result of the statement at {@code index} in the committed transaction of {@code outcome}. */
+    static StatementResult replayStatement(LiveStatement statement, Outcome outcome, int index) {
+        if (index >= outcome.outputs().size()) {
+            throw refuse(outcome, OTHER_STATEMENTS);
+        }
+        return createResult(null, statement, outcome, outcome.outputs().get(index));
+    }
+
     private static StatementResult createResult(
-            Workspace workspace, LiveStatement statement, Outcome outcome, StatementOutput output) {
+            @Nullable Workspace workspace, LiveStatement statement, Outcome outcome, StatementOutput output) {
         ExecutablePlan plan = statement.getPlan();
         if (plan == null
                 || plan.getResultTypeHash() != output.resultTypeHash()
@@ -65,8 +74,8 @@ final class RecordedOutcomes {
         if (outcome.stageId() == 0) {
             return Results.create(statement, output);
         }
-        Stage stage = workspace.getStage();
-        if (stage != null && stage.getId() == outcome.stageId()) {
+        Stage stage = workspace == null ? null : workspace.getStage();
+        if (workspace != null && stage != null && stage.getId() == outcome.stageId()) {
             workspace.markStageCommitted();
             return Results.take(statement, output);
         }

@@ -4,6 +4,7 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Buffered writes and a snapshot, used by one thread at a time. Nothing is visible to others before {@link #commit};
@@ -18,8 +19,13 @@ public interface Transaction extends AutoCloseable {
      */
     UpdateCursor query(Statement statement, Cancellation cancellation);
 
-    /** Evaluates and buffers a blind write whose result is needed before the commit. Throws its error, if any. */
-    StatementResult buffer(Statement statement, Cancellation cancellation);
+    /**
+     * Evaluates and buffers a blind write whose result is needed before the commit. Throws its error, if any.
+     *
+     * @param requestId the id that the transaction is expected to commit under. If that has committed and the write collides
+     *     with an existing key, this and the later writes return their recorded results, and the commit writes nothing.
+     */
+    StatementResult buffer(Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation);
 
     /**
      * Commits the buffered writes followed by {@code steps}, in one replication round. Each statement sees the earlier

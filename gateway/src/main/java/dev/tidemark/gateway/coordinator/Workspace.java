@@ -38,6 +38,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private final HistoryHold hold;
     private volatile @Nullable Stage stage;
     private boolean stageCommitted;
+    private @Nullable SqlError resubmissionError;
 
     /** Ends an evaluation whose plans a catalog change has invalidated. */
     static final class PlanChangedException extends RuntimeException {
@@ -122,6 +123,22 @@ final class Workspace implements TransactionHost, AutoCloseable {
     /** Returns the reads that no concurrent transaction may change. */
     List<ReadSpec> getValidatedReads() {
         return state.getQueryReads().toSpecs();
+    }
+
+    /** Returns whether a statement that has not been evaluated has streamed input. */
+    boolean hasUnreadInput() {
+        return statements.subList(live.getSucceededCount(), statements.size()).stream()
+                .anyMatch(statement -> statement.input() != null);
+    }
+
+    /** Forbids evaluating the statements: unless their transaction has a recorded outcome, it fails with {@code error}. */
+    void markResubmitted(SqlError error) {
+        resubmissionError = error;
+    }
+
+    @Nullable
+    SqlError getResubmissionError() {
+        return resubmissionError;
     }
 
     void markStageCommitted() {

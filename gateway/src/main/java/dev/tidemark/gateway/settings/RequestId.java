@@ -35,9 +35,14 @@ public final class RequestId {
         usedInPipeline = pipelineNumber;
     }
 
+    /** Returns what {@link #allocateId} will return next. */
+    TransactionId.Request peekId() {
+        return TransactionId.Request.createNumbered(text, transactionCount + 1);
+    }
+
     /** Returns {@code text}, then {@code text/2}, {@code text/3} and so on. */
-    String allocateName(long pipelineNumber) {
+    TransactionId.Request allocateId(long pipelineNumber) {
         markUsed(pipelineNumber);
-        return TransactionId.Request.createNumbered(text, ++transactionCount).text();
+        return TransactionId.Request.createNumbered(text, ++transactionCount);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.settings;
 
+import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.expression.Intrinsics;
 import java.util.List;
@@ -144,9 +145,15 @@ public final class SessionSettings {
     }
 
     /** Returns the client's name for the next write transaction, or null if it gave none. */
-    public @Nullable String allocateRequestName() {
+    public TransactionId.@Nullable Request allocateRequestId() {
         RequestId requestId = findRequestId();
-        return requestId == null ? null : requestId.allocateName(pipelineNumber);
+        return requestId == null ? null : requestId.allocateId(pipelineNumber);
+    }
+
+    /** Returns what {@link #allocateRequestId} would return. */
+    public TransactionId.@Nullable Request peekRequestId() {
+        RequestId requestId = findRequestId();
+        return requestId == null ? null : requestId.peekId();
     }
 
     /** Makes the request id end with this pipeline, so that the id of a failed write cannot name an unrelated one. */

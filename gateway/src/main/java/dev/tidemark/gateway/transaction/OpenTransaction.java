@@ -92,7 +92,9 @@ final class OpenTransaction {
     /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
     StatementResult buffer(Statement statement, long statementBytes) {
         StatementResult result = runAdmitted(
-                Phase.BUFFERING, selectWritePool(statement), () -> transaction.buffer(statement, getCancellation()));
+                Phase.BUFFERING,
+                selectWritePool(statement),
+                () -> transaction.buffer(statement, resources.settings().peekRequestId(), getCancellation()));
         bufferedCount++;
         bufferedBytes += statementBytes;
         resources.memory().restore(statementBytes);

@@ -182,8 +182,8 @@ final class StatementRunner {
     }
 
     TransactionId allocateTransactionId() {
-        String requestName = resources.settings().allocateRequestName();
-        return requestName == null ? allocateSessionTransactionId() : new TransactionId.Request(requestName);
+        TransactionId requestId = resources.settings().allocateRequestId();
+        return requestId == null ? allocateSessionTransactionId() : requestId;
     }
 
     TransactionId allocateSessionTransactionId() {

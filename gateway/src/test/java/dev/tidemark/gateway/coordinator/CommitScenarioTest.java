@@ -65,6 +65,25 @@ class CommitScenarioTest {
     }
 
     @Test
+    void resubmittedSweepScansNothing() {
+        runToCompletion(() -> {
+            client.executeWrite("INSERT INTO audit SELECT n, 0 FROM generate_series(1, 40) AS n");
+            platform.sleep(TimeUnit.SECONDS.toNanos(1), new Cancellation());
+            CommitReport first = client.executeWrite("DELETE FROM audit WHERE branch > 10", REQUEST_ID);
+            client.executeWrite("INSERT INTO audit SELECT n, 1 FROM generate_series(1, 40) AS n");
+            platform.sleep(TimeUnit.SECONDS.toNanos(1), new Cancellation());
+
+            CommitReport second = client.executeWrite("DELETE FROM audit WHERE branch > 10", REQUEST_ID);
+
+            assertThat(second.timestamps()).isEqualTo(first.timestamps());
+            assertThat(second.results().getFirst().rowCount()).isEqualTo(30);
+            assertThat(second.statistics().scannedRowCount())
+                    .as("only the outcome is read")
+                    .isEqualTo(1);
+        });
+    }
+
+    @Test
     void closedCoordinatorStopsDroppingItsStage() {
         runToCompletion(() -> {
             Transaction transaction =

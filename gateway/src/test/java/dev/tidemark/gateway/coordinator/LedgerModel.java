@@ -29,6 +29,8 @@ final class LedgerModel {
 
     private static final int ID_COUNT = 24;
     private static final int BRANCH_COUNT = 4;
+    private static final int IN_PLACE_SHAPE_COUNT = 4;
+    private static final int WRITE_SHAPE_COUNT = 16;
 
     private List<Account> accounts = new ArrayList<>();
     private final Map<Long, Long> holds = new TreeMap<>();
@@ -103,10 +105,19 @@ final class LedgerModel {
     }
 
     static Operation drawReadDependentWrite(SplittableRandom random) {
+        return drawReadDependentWrite(random, WRITE_SHAPE_COUNT);
+    }
+
+    /** Draws an UPDATE by key or index. The sequencer folds a batch of these and of blind writes row by row. */
+    static Operation drawInPlaceWrite(SplittableRandom random) {
+        return drawReadDependentWrite(random, IN_PLACE_SHAPE_COUNT);
+    }
+
+    private static Operation drawReadDependentWrite(SplittableRandom random, int shapeCount) {
         long id = random.nextBoolean() ? random.nextInt(3) : random.nextInt(ID_COUNT);
         long branch = random.nextInt(BRANCH_COUNT);
         long amount = random.nextInt(20);
-        return switch (random.nextInt(16)) {
+        return switch (random.nextInt(shapeCount)) {
             case 0, 1 ->
                 createUpdate(
                         "balance = balance + 1 WHERE id = $1",

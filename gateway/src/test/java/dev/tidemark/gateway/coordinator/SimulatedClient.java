@@ -94,7 +94,10 @@ final class SimulatedClient {
     /** Returns an open transaction that holds the blind write {@code sql}. */
     Transaction bufferWrite(String sql) {
         Transaction transaction = coordinator.begin(OPTIONS);
-        transaction.buffer(createStatement(sql), new Cancellation()).rows().close();
+        transaction
+                .buffer(createStatement(sql), null, new Cancellation())
+                .rows()
+                .close();
         return transaction;
     }
 
@@ -146,7 +149,10 @@ final class SimulatedClient {
             }
             Operation write = LedgerModel.drawBlindWrite(random);
             try {
-                transaction.buffer(createStatement(write), cancellation).rows().close();
+                transaction
+                        .buffer(createStatement(write), null, cancellation)
+                        .rows()
+                        .close();
             } catch (SqlException e) {
                 if (e.getState() != SqlState.UNIQUE_VIOLATION) {
                     throw e;
@@ -176,6 +182,7 @@ final class SimulatedClient {
     private List<Step> drawSteps(List<Operation> operations, boolean needsRequestIds) {
         int count = random.nextBoolean() ? 1 : random.nextInt(2, 7);
         boolean isAtomic = random.nextBoolean();
+        boolean isInPlace = count > 1 && platform.drawChance(0.3);
         for (int index = 0; index < count; index++) {
             boolean isQuery = isAtomic && platform.drawChance(0.1);
             operations.add(
@@ -183,7 +190,9 @@ final class SimulatedClient {
                             ? LedgerModel.drawQuery(random)
                             : platform.drawChance(0.25)
                                     ? LedgerModel.drawBlindWrite(random)
-                                    : LedgerModel.drawReadDependentWrite(random));
+                                    : isInPlace
+                                            ? LedgerModel.drawInPlaceWrite(random)
+                                            : LedgerModel.drawReadDependentWrite(random));
         }
         List<Step> steps = new ArrayList<>();
         // As in a pipeline with a request id. Some start near the end of a block of ids that can share an outcome row.

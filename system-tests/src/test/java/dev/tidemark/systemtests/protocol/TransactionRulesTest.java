@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,6 +184,75 @@ class TransactionRulesTest extends ProtocolFixture {
                     .isEqualTo("G C(COPY 2) Z(I)");
         }
         assertThat(readTable()).isEqualTo("0=0 1=1 2=2");
+    }
+
+    @Test
+    void returnsFirstResultsForResubmittedTransactionBlock() {
+        List<Long> timestamps = new ArrayList<>();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.runQuery("BEGIN; SET tidemark.request_id = 'block'");
+            assertThat(client.runQuery(formatInsert(1) + " RETURNING id")).endsWith("D(1) C(INSERT 0 1) Z(T)");
+            assertThat(client.addMessage('Q', "COPY t FROM STDIN")
+                            .addCopyData("2\t2\n3\t3\n")
+                            .addMessage('c')
+                            .readUntilReady())
+                    .isEqualTo("G C(COPY 2) Z(T)");
+            assertThat(client.queryRow("SELECT count(*) FROM t")).isEqualTo("4");
+            assertThat(client.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+            timestamps.add(client.getCommitTimestamp());
+        }
+        assertThat(timestamps).containsOnly(timestamps.getFirst());
+        assertThat(readTable()).isEqualTo("0=0 1=0 2=2 3=3");
+    }
+
+    @Test
+    void returnsFirstOutcomeForResubmittedCopyInTransactionBlock() {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.runQuery("BEGIN; SET tidemark.request_id = 'copy-in-block'");
+            assertThat(client.addMessage('Q', "COPY t FROM STDIN")
+                            .addCopyData("1\t1\n2\t2\n")
+                            .addMessage('c')
+                            .readUntilReady())
+                    .isEqualTo("G C(COPY 2) Z(T)");
+            assertThat(client.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        }
+        assertThat(readTable()).isEqualTo("0=0 1=1 2=2");
+    }
+
+    @Test
+    void writesNothingWhenResubmittedTransactionBlockDiffers() {
+        client.runPipeline("SET tidemark.request_id = 'differs'", formatInsert(1), formatInsert(2));
+
+        client.runQuery("BEGIN; SET tidemark.request_id = 'differs'");
+        client.runQuery(formatInsert(1));
+        assertThat(client.runQuery("COMMIT")).isEqualTo("E(55000) Z(I)");
+
+        client.runQuery("BEGIN; SET tidemark.request_id = 'differs'");
+        client.runQuery(formatInsert(1));
+        client.runQuery(formatInsert(3));
+        client.runQuery("SET tidemark.request_id = 'renamed'");
+        assertThat(client.runQuery("COMMIT")).isEqualTo("E(23505) Z(I)");
+        assertThat(readTable()).isEqualTo("0=0 1=0 2=0");
+    }
+
+    /** The ids of the pipeline span three outcome rows. */
+    @Test
+    void looksUpEveryTransactionOfLongPipeline() {
+        List<String> pipeline = new ArrayList<>(List.of("SET tidemark.request_id = 'long'"));
+        pipeline.addAll(Collections.nCopies(130, INCREMENT + " RETURNING v"));
+        String first = client.runPipeline(pipeline.toArray(String[]::new));
+
+        for (int number : List.of(1, 2, 64, 65, 66, 129, 130)) {
+            String id = number == 1 ? "long" : "long/" + number;
+            String timestamp = observer.queryRow("SELECT commit_timestamp FROM tidemark.outcome('" + id + "')");
+            assertThat(observer.queryRow("SELECT v FROM t AS OF " + timestamp)).isEqualTo(Integer.toString(number));
+        }
+        assertThat(observer.queryRow("SELECT status FROM tidemark.outcome('long/131')"))
+                .isEqualTo("not_committed");
+        assertThat(client.runPipeline(pipeline.toArray(String[]::new))).isEqualTo(first);
+        assertThat(client.runPipeline("SET tidemark.request_id = 'long/7'", INCREMENT + " RETURNING v"))
+                .contains("D(7)");
+        assertThat(readTable()).isEqualTo("0=130");
     }
 
     @Test
