@@ -76,6 +76,7 @@ final class Ledger {
         List<Long> timestamps = new ArrayList<>(committedCount);
         OutcomeRow outcomes = null;
         int startIndex = 0;
+        int markedCount = 0;
         for (int index = 0; index < committedCount; index++) {
             TransactionEnd transaction = transactions.get(index);
             long timestamp = stage != null && index > 0 ? timestamps.getFirst() : takeTimestamp();
@@ -85,9 +86,13 @@ final class Ledger {
                 outcomes = OutcomeRow.startCommitted(transaction.firstId(), stage == null ? 0 : stage.stageId());
             }
             addOutcome(Objects.requireNonNull(outcomes), effects);
-            markTransactionId(transaction.idHash(), timestamp);
             if (index + 1 == committedCount || transactions.get(index + 1).firstId() != null) {
                 builder.addOutcome(timestamp, outcomes.createInsertion(timestamp), getPartitionCount());
+                // A read at an earlier timestamp does not see the row, even if it sees the changes of some
+                // transactions.
+                for (; markedCount <= index; markedCount++) {
+                    markTransactionId(transactions.get(markedCount).idHash(), timestamp);
+                }
             }
             timestamps.add(timestamp);
             startIndex = transaction.endIndex();

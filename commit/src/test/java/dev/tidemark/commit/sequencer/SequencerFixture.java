@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** A sequencer with a manual clock over one table {@code (id, amount)}, whose entries commit as soon as they are polled. */
 final class SequencerFixture implements SequencerClock {
@@ -131,11 +132,12 @@ final class SequencerFixture implements SequencerClock {
 
     /** A request whose conflicts cannot be folded. */
     final class RequestDraft {
-        private final long readTimestamp = getTimestamp();
+        private long readTimestamp = getTimestamp();
         private final long rowId;
         private List<ReadSpec> reads = List.of();
         private TransactionId id = new TransactionId.Session("session", ++transactionCount);
         private long catalogVersion = 1;
+        private int followerCount;
         private CommitRequest.StageCommit stage;
         private CommitRequest.ReservationRequest reservation;
 
@@ -150,6 +152,17 @@ final class SequencerFixture implements SequencerClock {
 
         RequestDraft withId(TransactionId newId) {
             id = newId;
+            return this;
+        }
+
+        /** Adds empty transactions that share the outcome row of the first. */
+        RequestDraft withFollowers(int count) {
+            followerCount = count;
+            return this;
+        }
+
+        RequestDraft withReadTimestamp(long timestamp) {
+            readTimestamp = timestamp;
             return this;
         }
 
@@ -190,7 +203,10 @@ final class SequencerFixture implements SequencerClock {
                             null)),
                     Map.of(),
                     null,
-                    CommitRequest.TransactionEnd.encode(List.of(new CommitRequest.Boundary(1, id, true))),
+                    CommitRequest.TransactionEnd.encode(IntStream.rangeClosed(0, followerCount)
+                            .mapToObj(index ->
+                                    new CommitRequest.Boundary(1, index == 0 ? id : id.findFollower(index), true))
+                            .toList()),
                     stage,
                     null,
                     reservation));

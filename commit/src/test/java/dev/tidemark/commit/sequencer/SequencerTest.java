@@ -68,6 +68,21 @@ class SequencerTest {
     }
 
     @Test
+    void requestThatReadsInsideAPipelineCannotReuseItsIds() {
+        List<Long> timestamps = ((Committed) log.draftInsert(1)
+                        .withId(REQUEST_ID)
+                        .withFollowers(2)
+                        .submit()
+                        .join())
+                .timestamps();
+
+        for (TransactionId id : List.of(REQUEST_ID, REQUEST_ID.findFollower(1), REQUEST_ID.findFollower(2))) {
+            assertResponse(log.draftInsert(2).withId(id).withReadTimestamp(timestamps.get(1)), Mismatch.class);
+        }
+        assertThat(log.listRecords()).as("the insertion and one outcome row").hasSize(2);
+    }
+
+    @Test
     void barrierAndFenceStopDelayedRequests() {
         RequestDraft delayed = log.draftInsert(1).withId(REQUEST_ID);
         log.submit(new SequencerRequest.Barrier(List.of(REQUEST_ID)));
