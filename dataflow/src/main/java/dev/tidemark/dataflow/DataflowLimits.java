@@ -24,6 +24,21 @@ public record DataflowLimits(
     public static final DataflowLimits DEFAULT =
             createForHeap(Runtime.getRuntime().maxMemory());
 
+    /**
+     * Returns the limits of each of {@code threadCount} threads that share the work of one statement. Each keeps its own copy
+     * of a small join input, so the limits on that are only halved.
+     */
+    public DataflowLimits divideAmong(int threadCount) {
+        return new DataflowLimits(
+                memoryPool,
+                maxStatementBytes,
+                maxJoinKeyCount / threadCount,
+                maxJoinRowCount / 2,
+                topRowsSlack,
+                maxViewLagRowCount,
+                sortRunBytes / 2);
+    }
+
     private static DataflowLimits createForHeap(long heapBytes) {
         long statementBytes = heapBytes / 3;
         int joinRowCount = Math.clamp(statementBytes / 4096, 1 << 14, 1 << 18);

@@ -11,6 +11,7 @@ import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.RowSelector;
+import dev.tidemark.dataflow.source.TopRowBuffer;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,7 +36,7 @@ public class FakeDatabase implements Environment, DataSource {
     private final List<Map<Integer, Map<Bytes, Row>>> snapshots = new ArrayList<>();
     private final List<ReadSpec> reads = new ArrayList<>();
     private DataflowLimits limits = DataflowLimits.DEFAULT;
-    private long returnedRowCount;
+    private final AtomicLong returnedRowCount = new AtomicLong();
     private long sequenceValue;
 
     public FakeDatabase(Catalog catalog, long seed) {
@@ -67,6 +69,11 @@ public class FakeDatabase implements Environment, DataSource {
         return true;
     }
 
+    @Override
+    public boolean isThreadSafe() {
+        return true;
+    }
+
     public long getTimestamp() {
         return snapshots.size() - 1;
     }
@@ -95,7 +102,7 @@ public class FakeDatabase implements Environment, DataSource {
     }
 
     public long getReturnedRowCount() {
-        return returnedRowCount;
+        return returnedRowCount.get();
     }
 
     public void setLimits(DataflowLimits newLimits) {
@@ -107,7 +114,7 @@ public class FakeDatabase implements Environment, DataSource {
     }
 
     @Override
-    public UpdateCursor read(ReadSpec spec, long timestamp) {
+    public synchronized UpdateCursor read(ReadSpec spec, long timestamp) {
         reads.add(spec);
         if (spec.reduction() instanceof ReadSpec.Accumulate reduction
                 && reduction.stored() != null
@@ -116,13 +123,15 @@ public class FakeDatabase implements Environment, DataSource {
         }
         Stream<Row> rows = selectRows(spec, timestamp);
         if (spec.reduction() instanceof ReadSpec.TopRows top) {
-            rows = rows.sorted(new RowOrder(top.order())).limit(top.limit() + random.nextInt(3));
+            rows = top.projection() == null
+                    ? rows.sorted(new RowOrder(top.order())).limit(top.limit() + random.nextInt(3))
+                    : rankProjections(rows, top, spec);
         }
         return serveUpdates(spec, rows.map(row -> new Update(row, 1)).toList());
     }
 
     @Override
-    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+    public synchronized UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
         List<Update> updates = new ArrayList<>();
         for (long step = afterTimestamp; step < timestamp; step++) {
             Set<Row> before = selectRows(spec, step).collect(Collectors.toCollection(LinkedHashSet::new));
@@ -132,6 +141,12 @@ public class FakeDatabase implements Environment, DataSource {
             before.forEach(row -> updates.add(new Update(row, -1)));
         }
         return serveUpdates(spec, updates);
+    }
+
+    private static Stream<Row> rankProjections(Stream<Row> rows, ReadSpec.TopRows top, ReadSpec spec) {
+        TopRowBuffer buffer = new TopRowBuffer(top, spec.filter(), List.of());
+        List<Row> failedRows = rows.filter(row -> !buffer.tryAdd(row)).toList();
+        return Stream.concat(failedRows.stream(), buffer.listRows().stream());
     }
 
     /** Uses only the catalog's accumulation, as a replica that has built it does. */
@@ -146,7 +161,7 @@ public class FakeDatabase implements Environment, DataSource {
         List<Update> rows = accumulator.drain().stream()
                 .filter(update -> selector.matches(update.row()))
                 .toList();
-        returnedRowCount += rows.size();
+        returnedRowCount.addAndGet(rows.size());
         return UpdateCursor.of(rows);
     }
 
@@ -172,7 +187,7 @@ public class FakeDatabase implements Environment, DataSource {
         return Cursors.create(
                 () -> {
                     List<Update> batch = all.next();
-                    returnedRowCount += batch == null ? 0 : batch.size();
+                    returnedRowCount.addAndGet(batch == null ? 0 : batch.size());
                     return batch;
                 },
                 all::close);

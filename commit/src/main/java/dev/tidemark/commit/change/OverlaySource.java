@@ -11,7 +11,6 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -91,12 +90,16 @@ record OverlaySource(
     }
 
     private static ReadSpec extendLimit(ReadSpec spec, int rowCount) {
-        return spec.reduction() instanceof ReadSpec.TopRows(List<SortKey> order, long limit, boolean isHint)
+        return spec.reduction() instanceof ReadSpec.TopRows top
                 ? new ReadSpec(
                         spec.tableId(),
                         spec.condition(),
                         spec.filter(),
-                        new ReadSpec.TopRows(order, LongMath.saturatedAdd(limit, rowCount), isHint))
+                        new ReadSpec.TopRows(
+                                top.order(),
+                                LongMath.saturatedAdd(top.limit(), rowCount),
+                                top.isHint(),
+                                top.projection()))
                 : spec;
     }
 

@@ -36,6 +36,7 @@ public final class Execution implements AutoCloseable {
     private final Environment environment;
     private final StatementContext context;
     private final DataSource source;
+    private final DataflowLimits limits;
     private final boolean live;
     private final @Nullable Execution parent;
     private long reservedBytes;
@@ -45,10 +46,16 @@ public final class Execution implements AutoCloseable {
     private @Nullable Set<SpillStore> stores;
 
     public Execution(Environment environment, boolean live) {
-        this(environment, environment.getSource(), live, null);
+        this(environment, environment.getSource(), environment.getLimits(), live, null);
     }
 
-    private Execution(Environment environment, DataSource source, boolean live, @Nullable Execution parent) {
+    private Execution(
+            Environment environment,
+            DataSource source,
+            DataflowLimits limits,
+            boolean live,
+            @Nullable Execution parent) {
+        this.limits = limits;
         this.source = source;
         this.environment = environment;
         this.context = environment.getContext();
@@ -62,7 +69,12 @@ public final class Execution implements AutoCloseable {
     }
 
     Execution createChild(boolean childLive, DataSource childSource) {
-        return new Execution(environment, childSource, childLive, this);
+        return new Execution(environment, childSource, limits, childLive, this);
+    }
+
+    /** Returns an execution that does not advance, for one of {@code threadCount} other threads. Any thread may call it. */
+    Execution createSibling(DataSource siblingSource, int threadCount) {
+        return new Execution(environment, siblingSource, limits.divideAmong(threadCount), false, null);
     }
 
     DataSource getSource() {
@@ -96,7 +108,7 @@ public final class Execution implements AutoCloseable {
     }
 
     DataflowLimits getLimits() {
-        return environment.getLimits();
+        return limits;
     }
 
     /** Returns whether operators must keep the state that {@link Operator#advance} needs. */
@@ -120,7 +132,6 @@ public final class Execution implements AutoCloseable {
 
     /** Returns whether the operator that has this execution as its memory account should move its state to disk. */
     boolean shouldSpill() {
-        DataflowLimits limits = getLimits();
         return reservedBytes > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR
                 && (reservedBytes > SORT_RUNS_IN_MEMORY * limits.sortRunBytes()
                         || getRoot().reservedBytes > limits.maxStatementBytes() / 2
@@ -133,7 +144,7 @@ public final class Execution implements AutoCloseable {
 
     /** Returns an empty store, which is closed with this execution or with any of its ancestors. */
     SpillStore createStore() {
-        SpillStore store = new SpillStore(getLimits(), environment.getCancellation());
+        SpillStore store = new SpillStore(limits, environment.getCancellation());
         for (Execution owner = this; owner != null; owner = owner.parent) {
             owner.stores = owner.stores == null ? new HashSet<>() : owner.stores;
             owner.stores.add(store);
@@ -163,7 +174,6 @@ public final class Execution implements AutoCloseable {
     }
 
     private void synchronizeWithPool() {
-        DataflowLimits limits = getLimits();
         if (reservedBytes < pooledBytes) {
             limits.memoryPool().release(pooledBytes - reservedBytes);
         } else if (reservedBytes <= limits.maxStatementBytes()) {
@@ -187,7 +197,7 @@ public final class Execution implements AutoCloseable {
         if (parent != null) {
             parent.releaseQuietly(reservedBytes);
         } else if (pooledBytes != 0) {
-            getLimits().memoryPool().release(pooledBytes);
+            limits.memoryPool().release(pooledBytes);
         }
         reservedBytes = 0;
         pooledBytes = 0;

@@ -176,8 +176,12 @@ public final class NodeCompiler {
             Node rows = keyColumns.isEmpty() && !PlanAnalysis.isConstant(aggregate)
                     ? compileCounted(aggregate.input())
                     : compiledInput.get();
+            Node additiveRows = new ProjectNode(rows, columns, input.outputs().size());
+            boolean isParallel = keyColumns.isEmpty()
+                    && input.source() instanceof Plan.Join
+                    && analysis.isDrivenByScan(input.source());
             return new ReduceNode(
-                    new ProjectNode(rows, columns, input.outputs().size()),
+                    isParallel ? ParallelJoinNode.create(additiveRows, layout) : additiveRows,
                     layout,
                     layout.keys().size(),
                     true);

@@ -98,6 +98,20 @@ public final class PlanAnalysis {
         };
     }
 
+    /** Returns whether {@code plan} starts with a scan that may be large, and joins its rows only by index look-ups. */
+    boolean isDrivenByScan(Plan plan) {
+        return switch (plan) {
+            case Plan.Scan scan -> !TableAccess.isPrimaryKeyAccess(catalog.getTable(scan.tableId()), scan.access());
+            case Plan.Filter _, Plan.Project _ ->
+                isDrivenByScan(Plans.getInputs(plan).getFirst());
+            case Plan.Join join ->
+                join.kind() != Plan.JoinKind.FULL
+                        && isIndexed(join.right(), listKeyColumns(join, false))
+                        && isDrivenByScan(join.left());
+            default -> false;
+        };
+    }
+
     static List<Integer> listColumns(Plan plan) {
         return IntStream.range(0, plan.types().size()).boxed().toList();
     }

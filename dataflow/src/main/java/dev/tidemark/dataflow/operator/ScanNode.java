@@ -9,6 +9,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.SortKey;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,7 +44,24 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         ScanNode insertOnly = createAccumulatingScan(
                 access,
                 new Accumulation(accumulation.filter(), accumulation.keys(), accumulation.sums(), extremeKeyCount));
-        return execution -> (execution.readsCommittedSnapshot() ? insertOnly : retractable).start(execution);
+        return new SnapshotChoiceNode(retractable, insertOnly);
+    }
+
+    /** Returns a scan that yields a superset of the rows whose {@code projection} is within {@code window} in {@code order}. */
+    static ScanNode createForTopRows(
+            TableAccess access, List<Expression> projection, List<SortKey> order, RowWindow window) {
+        return new ScanNode(access, (condition, context) -> {
+            ReadSpec rows = access.createSpec(condition, context);
+            long limit = window.evaluate(context).end();
+            if (limit > TopRowsNode.MAX_LIMIT) {
+                return rows;
+            }
+            List<Expression> bound = projection.stream()
+                    .map(expression -> Expressions.bindContext(expression, context))
+                    .toList();
+            return new ReadSpec(
+                    rows.tableId(), condition, rows.filter(), new ReadSpec.TopRows(order, limit, false, bound));
+        });
     }
 
     private static ScanNode createAccumulatingScan(TableAccess access, Accumulation accumulation) {

@@ -48,13 +48,27 @@ final class TopKCompiler {
                 || scanOrder.isEmpty()
                 || !topK.groupColumns().isEmpty()
                 || !isReadInOrder(driver, scanOrder.getFirst())) {
-            return createNode(wholeInput.get(), order, 0);
+            return createNode(reduceOnReplicas(wholeInput.get(), order), order, 0);
         }
         UnaryOperator<Node> pipeline = compilePipeline(topK.input());
         return createNode(
                 new TopRowsNode(compiler.createAccess(driver, List.of()), scanOrder, window, pipeline),
                 order,
                 scanOrder.size());
+    }
+
+    /** Lets the replicas rank the rows of a query that sorts by expressions over one table. */
+    private Node reduceOnReplicas(Node wholeInput, List<SortKey> order) {
+        if (!topK.groupColumns().isEmpty()
+                || topK.order().isEmpty()
+                || !(topK.input() instanceof Plan.Project(Plan.Scan scan, List<Expression> projection))
+                || compiler.isPrimaryKeyScan(scan)) {
+            return wholeInput;
+        }
+        Node topRows = compiler.compileScan(
+                scan, List.of(), access -> ScanNode.createForTopRows(access, projection, order, window));
+        return new SnapshotChoiceNode(
+                wholeInput, new ProjectNode(topRows, projection, scan.types().size()));
     }
 
     private Node createNode(Node input, List<SortKey> order, int errorRankWidth) {

@@ -31,4 +31,9 @@ public interface DataSource {
     default @Nullable DataSource openViewSource(long timestamp) {
         return servesCommittedHistory() ? this : null;
     }
+
+    /** Returns whether several threads may open cursors at the same time, and each use its own. */
+    default boolean isThreadSafe() {
+        return false;
+    }
 }

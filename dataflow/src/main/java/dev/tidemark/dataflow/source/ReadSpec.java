@@ -52,6 +52,16 @@ public record ReadSpec(
      *
      * @param isHint whether the reader only chooses other reads by the result, which may then lack some of the first rows.
      *     Otherwise the reader depends on the whole selection.
+     * @param projection if present, {@code order} refers to its values, and ties are broken by their encoding. The rows are
+     *     still returned whole, and so is every row for which it or the filter throws. It needs no statement context.
      */
-    public record TopRows(List<SortKey> order, long limit, boolean isHint) implements Reduction {}
+    public record TopRows(
+            List<SortKey> order,
+            long limit,
+            boolean isHint,
+            @Nullable List<Expression> projection) implements Reduction {
+        public TopRows(List<SortKey> order, long limit, boolean isHint) {
+            this(order, limit, isHint, null);
+        }
+    }
 }

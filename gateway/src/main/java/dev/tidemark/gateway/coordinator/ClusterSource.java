@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads stored tables from the workers, and counts that work. One thread at a time reads; any thread may read the counts. */
+/** Reads stored tables from the workers, and counts that work. One thread at a time uses each cursor; any thread may read the counts. */
 public final class ClusterSource implements DataSource {
     private static final long READ_TIMEOUT_MILLIS = 10_000;
     private static final long VALIDATION_TIMEOUT_MILLIS = 600_000;
@@ -85,6 +85,11 @@ public final class ClusterSource implements DataSource {
     @Override
     public boolean servesCommittedHistory() {
         return true;
+    }
+
+    @Override
+    public boolean isThreadSafe() {
+        return delegation == null;
     }
 
     /** Returns the changes in {@code (afterTimestamp, timestamp]}, per transaction. */

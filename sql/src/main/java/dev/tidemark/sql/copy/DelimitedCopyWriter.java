@@ -1,6 +1,5 @@
 package dev.tidemark.sql.copy;
 
-import com.google.common.base.CharMatcher;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.value.ValueFormats;
@@ -17,7 +16,10 @@ final class DelimitedCopyWriter implements CopyWriter {
     private final ZoneId zone;
     private final boolean isCsv;
     private final boolean[] forcesQuotes;
-    private final CharMatcher specialCharacters;
+
+    /** Indexed by character. All special characters are single bytes. */
+    private final boolean[] specialCharacters = new boolean[1 << Byte.SIZE];
+
     private final StringBuilder line = new StringBuilder();
 
     DelimitedCopyWriter(CopyOptions options, List<String> columnNames, List<SqlType> types, ZoneId zone) {
@@ -27,8 +29,9 @@ final class DelimitedCopyWriter implements CopyWriter {
         this.zone = zone;
         isCsv = options.format() == CopyOptions.Format.CSV;
         forcesQuotes = CopyOptions.selectColumns(options.forceQuote(), columnNames);
-        specialCharacters = CharMatcher.anyOf((char) options.delimiter()
-                + (isCsv ? "\r\n" + (char) options.quote() : "\\" + LineParser.ESCAPED_CHARACTERS));
+        String special = (char) options.delimiter()
+                + (isCsv ? "\r\n" + (char) options.quote() : "\\" + LineParser.ESCAPED_CHARACTERS);
+        special.chars().forEach(character -> specialCharacters[character] = true);
     }
 
     @Override
@@ -75,13 +78,26 @@ final class DelimitedCopyWriter implements CopyWriter {
                 && (isQuotingForced
                         || text.equals(options.nullText())
                         || (types.size() == 1 && text.equals("\\."))
-                        || specialCharacters.matchesAnyOf(text))) {
+                        || containsSpecialCharacter(text))) {
             appendQuoted(text);
-        } else if (!isCsv && specialCharacters.matchesAnyOf(text)) {
+        } else if (!isCsv && containsSpecialCharacter(text)) {
             appendEscaped(text);
         } else {
             line.append(text);
         }
+    }
+
+    private boolean containsSpecialCharacter(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (isSpecial(text.charAt(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isSpecial(char character) {
+        return character < specialCharacters.length && specialCharacters[character];
     }
 
     private void appendQuoted(String text) {
@@ -97,7 +113,7 @@ final class DelimitedCopyWriter implements CopyWriter {
 
     private void appendEscaped(String text) {
         for (char next : text.toCharArray()) {
-            if (specialCharacters.matches(next)) {
+            if (isSpecial(next)) {
                 line.append('\\');
             }
             int index = LineParser.ESCAPED_CHARACTERS.indexOf(next);

@@ -6,15 +6,13 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.RowSelector;
+import dev.tidemark.dataflow.source.TopRowBuffer;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Selects, reduces and collects the rows of one response, and bounds its size and work. Not thread-safe. */
@@ -25,9 +23,6 @@ final class Page {
 
     private static final int MAX_GROUP_COUNT = 8192;
     private static final int VISITS_PER_CLOCK_READ = 32;
-    /** Top rows are pruned whenever this many more than twice the limit have been collected. */
-    private static final int PRUNE_SLACK_ROWS = 64;
-
     private final WorkerProtocol.ReadRequest request;
     private final RowSelector selector;
     private final List<Update> updates = new ArrayList<>();
@@ -35,9 +30,7 @@ final class Page {
     private @Nullable RowSelector storedSelector;
     private @Nullable Accumulator accumulator;
     private long accumulatorTimestamp;
-    /** The last of the top rows when they were last pruned; no row after it can be part of the result. */
-    private @Nullable Predicate<Row> isTopCandidate;
-
+    private @Nullable TopRowBuffer topRows;
     private long byteCount;
     private long scannedRowCount;
     private long visitCount;
@@ -75,7 +68,8 @@ final class Page {
     }
 
     boolean isFull() {
-        return byteCount >= MAX_BYTES || (accumulator != null && accumulator.getGroupCount() >= MAX_GROUP_COUNT);
+        return byteCount + (topRows == null ? 0 : topRows.getSizeBytes()) >= MAX_BYTES
+                || (accumulator != null && accumulator.getGroupCount() >= MAX_GROUP_COUNT);
     }
 
     /** Returns whether the read selects {@code row}. {@code checksCondition} is false if the path ensures it. */
@@ -108,6 +102,9 @@ final class Page {
 
     WorkerProtocol.Rows finish(List<WorkerProtocol.PartitionCursor> unfinished) {
         drainAccumulator();
+        if (topRows != null) {
+            topRows.listRows().forEach(row -> append(row, 1, 0));
+        }
         return new WorkerProtocol.Rows(updates, timestamps, unfinished, scannedRowCount);
     }
 
@@ -133,19 +130,13 @@ final class Page {
     }
 
     private void addTopRow(StoredTable table, Row row, ReadSpec.TopRows top) {
-        if (top.limit() == 0 || (isTopCandidate != null && !isTopCandidate.test(row))) {
-            return;
+        if (topRows == null) {
+            topRows = new TopRowBuffer(
+                    top, request.spec().filter(), table.getDefinition().primaryKey());
         }
-        append(resizeRow(table, row), 1, 0);
-        if ((updates.size() - PRUNE_SLACK_ROWS) / 2 > top.limit()) {
-            RowOrder order = new RowOrder(
-                    RowOrder.appendColumns(top.order(), table.getDefinition().primaryKey()));
-            updates.sort(Comparator.comparing(Update::row, order));
-            List<Update> discarded = updates.subList((int) top.limit(), updates.size());
-            discarded.forEach(update -> byteCount -= measureRow(update.row()));
-            discarded.clear();
-            Row lastRow = updates.getLast().row();
-            isTopCandidate = candidate -> order.compare(candidate, lastRow) < 0;
+        Row resized = resizeRow(table, row);
+        if (!topRows.tryAdd(resized)) {
+            append(resized, 1, 0);
         }
     }
 

@@ -76,7 +76,7 @@ final class ReadPathSelector {
             keyColumns.addAll(0, index.definition().columns());
         }
         OrderMatch order = null;
-        if (spec.reduction() instanceof ReadSpec.TopRows top) {
+        if (spec.reduction() instanceof ReadSpec.TopRows top && top.projection() == null) {
             int fixedCount = covers(keyColumns, spec.condition())
                     ? getColumns(spec.condition()).size()
                     : 0;

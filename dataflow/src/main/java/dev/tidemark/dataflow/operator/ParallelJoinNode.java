@@ -1,0 +1,212 @@
+package dev.tidemark.dataflow.operator;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.view.AggregateLayout;
+import dev.tidemark.sql.view.LinearPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the additive rows of a large indexed join on several threads, if the dataflow is a query.
+ *
+ * <p>The statement's thread starts alone. Once the scan that drives the joins proves large, helper threads each run a copy
+ * of {@code input} on the batches that they take from that scan, and accumulate their output. The result is the same,
+ * because {@code input} is linear in the scan.
+ *
+ * @param input its first read must be the driving scan, and its output must be additive rows with a count of 1
+ * @param accumulation sums the rows of {@code input} that have equal keys
+ */
+record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
+    private static final int MAX_HELPER_COUNT = 5;
+
+    /** Bounds the helpers of all statements, so that other work keeps half of the processors. */
+    private static final Semaphore HELPER_PERMITS =
+            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+
+    private static final int MAX_HELPER_GROUP_COUNT = 1 << 14;
+    private static final long POLL_INTERVAL_MILLIS = 50;
+
+    /** {@code input} yields the keys of {@code layout}, the count 1 and its sums. */
+    static ParallelJoinNode create(Node input, AggregateLayout layout) {
+        int keyWidth = layout.keys().size();
+        List<Expression> columns = LinearPlan.createColumns(Stream.of(
+                        layout.keys().stream().map(Expression::type),
+                        Stream.of(SqlType.INT8),
+                        layout.sums().stream().map(Expression::type))
+                .flatMap(types -> types)
+                .toList());
+        return new ParallelJoinNode(
+                input,
+                new Accumulation(
+                        null,
+                        columns.subList(0, keyWidth),
+                        columns.subList(keyWidth + 1, columns.size()),
+                        layout.countExtremeOnlyKeys()));
+    }
+
+    @Override
+    public Operator start(Execution execution) {
+        if (!execution.readsCommittedSnapshot() || !execution.getSource().isThreadSafe()) {
+            return input.start(execution);
+        }
+        return new Operator() {
+            @Override
+            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+                return new ParallelLoad(execution, timestamp);
+            }
+
+            @Override
+            public UpdateCursor advance(long afterTimestamp, long timestamp) {
+                throw new IllegalStateException("a query does not advance");
+            }
+        };
+    }
+
+    @Override
+    public void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
+        input.collectInitialReads(context, reads);
+    }
+
+    /** What a helper sends to the statement's thread. Its last message is {@link Finished} or {@link Failed}. */
+    private sealed interface Message {}
+
+    private record Batch(List<Update> updates) implements Message {}
+
+    private record Finished() implements Message {}
+
+    private record Failed(Throwable cause) implements Message {}
+
+    private final class ParallelLoad implements UpdateCursor {
+        private final Execution execution;
+        private final long timestamp;
+        private final SharedScanSource.SharedScan scan = new SharedScanSource.SharedScan();
+        private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>(MAX_HELPER_COUNT);
+        private final UpdateCursor ownRows;
+        private boolean ownRowsEnded;
+        private int runningHelperCount;
+        private volatile boolean closed;
+
+        ParallelLoad(Execution execution, long timestamp) {
+            this.execution = execution;
+            this.timestamp = timestamp;
+            ownRows = execution.createChild(false, createSource()).evaluateOnce(input, null, timestamp);
+        }
+
+        private SharedScanSource createSource() {
+            return new SharedScanSource(execution.getSource(), scan);
+        }
+
+        @Override
+        public @Nullable List<Update> next() {
+            if (ownRowsEnded && runningHelperCount == 0) {
+                return null;
+            }
+            execution.getEnvironment().getCancellation().throwIfCancelled();
+            return switch (ownRowsEnded ? awaitMessage() : messages.poll()) {
+                case null -> ownRowsEnded ? List.of() : readOwnBatch();
+                case Batch(List<Update> updates) -> updates;
+                case Finished _ -> {
+                    runningHelperCount--;
+                    yield List.of();
+                }
+                case Failed(Throwable cause) -> {
+                    Throwables.throwIfUnchecked(cause);
+                    throw new IllegalStateException("a helper thread of a join failed", cause);
+                }
+            };
+        }
+
+        private @Nullable Message awaitMessage() {
+            try {
+                return messages.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new SqlException(SqlState.ADMIN_SHUTDOWN, "the statement was interrupted");
+            }
+        }
+
+        private List<Update> readOwnBatch() {
+            while (runningHelperCount < MAX_HELPER_COUNT
+                    && scan.continuesAfter(execution.getLimits().maxJoinKeyCount() / 4)
+                    && HELPER_PERMITS.tryAcquire()) {
+                Thread.ofPlatform().name("join-helper").daemon().start(this::runHelper);
+                runningHelperCount++;
+            }
+            List<Update> batch = ownRows.next();
+            ownRowsEnded = batch == null;
+            return batch == null ? List.of() : batch;
+        }
+
+        private void runHelper() {
+            Message lastMessage = new Finished();
+            try (Execution helper = execution.createSibling(createSource(), MAX_HELPER_COUNT);
+                    UpdateCursor rows = input.start(helper).load(null, timestamp)) {
+                accumulateRows(rows);
+            } catch (RuntimeException | Error e) {
+                lastMessage = new Failed(e);
+            } finally {
+                HELPER_PERMITS.release();
+            }
+            sendMessage(lastMessage);
+        }
+
+        private void accumulateRows(UpdateCursor rows) {
+            Accumulator accumulator = new Accumulator(accumulation);
+            int width = accumulation.keys().size() + 1 + accumulation.sums().size();
+            for (List<Update> batch; !closed && (batch = rows.next()) != null; ) {
+                List<Update> output = new ArrayList<>();
+                for (Update update : batch) {
+                    if (ErrorRows.isError(update.row(), width)) {
+                        output.add(update);
+                    } else {
+                        accumulator.add(update.row(), update.diff());
+                    }
+                }
+                if (accumulator.getGroupCount() >= MAX_HELPER_GROUP_COUNT) {
+                    output.addAll(accumulator.drain());
+                }
+                if (!output.isEmpty()) {
+                    sendMessage(new Batch(output));
+                }
+            }
+            sendMessage(new Batch(accumulator.drain()));
+        }
+
+        /** Blocks while the queue is full, and drops the message once the load is closed. */
+        private void sendMessage(Message message) {
+            if (!closed) {
+                Uninterruptibles.putUninterruptibly(messages, message);
+            }
+        }
+
+        /**
+         * Does not wait for the helpers, which stop at their next batch. Each has at most one message in transit, and the
+         * emptied queue has room for all of those.
+         */
+        @Override
+        public void close() {
+            closed = true;
+            scan.abandon();
+            messages.clear();
+            ownRows.close();
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tidemark.dataflow.source;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.view.LinearPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a superset of the first rows of a {@link ReadSpec.TopRows} read. Not thread-safe. */
+public final class TopRowBuffer {
+    /** The rows are pruned whenever this many more than twice the limit have been collected. */
+    private static final int PRUNE_SLACK_ROWS = 64;
+
+    private final long limit;
+    private final @Nullable Evaluator fallibleFilter;
+    private final @Nullable Evaluator projection;
+    private final Comparator<Row> order;
+    private final List<Candidate> candidates = new ArrayList<>();
+
+    /** The sort key of the last row at the latest pruning. No row after it can be part of the result. */
+    private @Nullable Row cutoffKey;
+
+    private long sizeBytes;
+
+    private record Candidate(Row sortKey, Row row) {}
+
+    /** {@code filter} is that of the read, and {@code primaryKey} that of its table. */
+    public TopRowBuffer(ReadSpec.TopRows top, @Nullable Expression filter, List<Integer> primaryKey) {
+        limit = top.limit();
+        if (top.projection() == null) {
+            fallibleFilter = null;
+            projection = null;
+            order = new RowOrder(RowOrder.appendColumns(top.order(), primaryKey));
+        } else {
+            fallibleFilter = filter != null && LinearPlan.canFail(filter) ? ExpressionCompiler.compile(filter) : null;
+            projection = ExpressionCompiler.compile(new Expression.Tuple(top.projection(), SqlType.RECORD));
+            order = new RowOrder(top.order()).thenComparing(Row::getEncoded, Arrays::compareUnsigned);
+        }
+    }
+
+    /** Considers a selected row. Returns false if evaluating it fails, in which case the caller must return the row. */
+    public boolean tryAdd(Row row) {
+        Row sortKey;
+        try {
+            if (fallibleFilter != null) {
+                fallibleFilter.evaluate(row, StatementContext.EMPTY);
+            }
+            sortKey = projection == null
+                    ? row
+                    : (Row) Objects.requireNonNull(projection.evaluate(row, StatementContext.EMPTY));
+        } catch (SqlException _) {
+            return false;
+        }
+        if (limit > 0 && (cutoffKey == null || order.compare(sortKey, cutoffKey) < 0)) {
+            candidates.add(new Candidate(sortKey, row));
+            sizeBytes += row.getEncoded().length;
+            if ((candidates.size() - PRUNE_SLACK_ROWS) / 2 > limit) {
+                pruneCandidates();
+            }
+        }
+        return true;
+    }
+
+    private void pruneCandidates() {
+        candidates.sort(Comparator.comparing(Candidate::sortKey, order));
+        List<Candidate> discarded = candidates.subList((int) limit, candidates.size());
+        discarded.forEach(candidate -> sizeBytes -= candidate.row().getEncoded().length);
+        discarded.clear();
+        cutoffKey = candidates.getLast().sortKey();
+    }
+
+    /** Returns the encoded size of the rows that are kept. */
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Returns the first rows, at most as many as the limit. */
+    public List<Row> listRows() {
+        if (candidates.size() > limit) {
+            pruneCandidates();
+        }
+        return candidates.stream().map(Candidate::row).toList();
+    }
+}
