@@ -92,6 +92,19 @@ class DataflowCostTest {
     }
 
     @Test
+    void topRowsByAnExpressionAreChosenOnTheReplicas() {
+        Expression computed = new Expression.Coalesce(List.of(createColumn(2), createConstant(0L)), SqlType.INT8);
+        Plan plan = new Plan.TopK(
+                new Plan.Project(createScan(UNINDEXED), List.of(createColumn(0), computed)),
+                List.of(),
+                List.of(new SortKey(1, true, true)),
+                createConstant(2L),
+                null);
+        assertThat(TestPlans.queryRows(plan, database)).containsOnlyKeys(Row.of(6L, 6L), Row.of(13L, 6L));
+        assertThat(database.getReturnedRowCount()).isEqualTo(2);
+    }
+
+    @Test
     void advanceReadsInProportionToTheChanges() {
         Plan join = createJoin(Plan.JoinKind.INNER, createScan(UNINDEXED), 1, createScan(INDEXED), 1);
         List<Plan> plans = List.of(

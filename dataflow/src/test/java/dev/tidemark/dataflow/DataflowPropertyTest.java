@@ -71,6 +71,19 @@ class DataflowPropertyTest {
         });
     }
 
+    /** Queries of these shapes use helper threads, or let the replicas rank computed columns. */
+    @Test
+    void parallelQueriesEqualTheirLiveEvaluation() {
+        checkSeeds(PlanGenerator::generateParallelPlan, scenario -> {
+            try (Dataflow live = scenario.compiled.start(scenario.database, DataflowPlan.Mode.LIVE)) {
+                Map<Row, Long> rows = addUpdates(new HashMap<>(), live.hydrate(scenario.database.getTimestamp()));
+                Result result = scenario.evaluateOnce();
+                assertThat(result).isEqualTo(new Result(rows, addErrors(Map.of(), live)));
+                assertMatchesDefinition(result, scenario);
+            }
+        });
+    }
+
     @Test
     void resultDependsOnlyOnRowsThatWereRead() {
         checkSeeds(generator -> generator.generatePlan(3), scenario -> {

@@ -146,6 +146,20 @@ public final class PlanGenerator {
         };
     }
 
+    /** Returns an aggregate over joins by primary key, or the top rows of a projected scan. */
+    Plan generateParallelPlan() {
+        Plan plan = generateScan();
+        if (random.nextInt(3) == 0) {
+            return generateTopK(generateProjection(plan, 3), 3);
+        }
+        for (int joinCount = 1 + random.nextInt(2); joinCount > 0; joinCount--) {
+            Plan.JoinKind kind =
+                    choose(List.of(Plan.JoinKind.INNER, Plan.JoinKind.LEFT, Plan.JoinKind.SEMI, Plan.JoinKind.ANTI));
+            plan = TestPlans.createJoin(kind, plan, random.nextInt(plan.types().size()), generateScan(), 0);
+        }
+        return generateAggregate(plan, plan.types().size());
+    }
+
     private Plan generateValues() {
         return new Plan.Values(
                 generateList(random.nextInt(4), () -> generateList(4, () -> createConstant(generateValue()))),

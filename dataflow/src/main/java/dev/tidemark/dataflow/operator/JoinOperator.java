@@ -32,7 +32,7 @@ final class JoinOperator implements Operator {
     /** A look-up sends a request to every partition, so a large join spreads that cost over several batches. */
     private static final int BATCHES_PER_LOOKUP = 4;
 
-    private static final int MAX_OPEN_LOOKUPS = 3;
+    private static final int MAX_OPEN_LOOKUPS = 2;
 
     /** The most right changes whose left rows are read together. */
     private static final int MAX_SLICE_SIZE = 4 * Cursors.BATCH_SIZE;

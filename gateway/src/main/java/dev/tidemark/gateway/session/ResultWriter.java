@@ -23,9 +23,14 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Sends the results of portals. Rows stream: the cursor advances only as fast as the client reads. */
 final class ResultWriter {
+    /** The rows of a result that follow this many are encoded in parallel, unless the client fetches pages. */
+    private static final int MAX_SERIAL_ROW_COUNT = 8192;
+
     private final MessageWriter writer;
     private final OutputBuffer output;
     private final SessionActivity activity;
@@ -75,7 +80,8 @@ final class ResultWriter {
         boolean isWrite = portal.getPlan().getAction() instanceof Action.Write;
         long sentCount;
         try {
-            sentCount = streamRows(portal, result.rows(), maxRowCount, row -> writeDataRow(portal, row, zone));
+            sentCount = streamRows(
+                    portal, result.rows(), maxRowCount, target -> row -> writeDataRow(target, portal, row, zone));
         } catch (RuntimeException e) {
             result.rows().close();
             throw e;
@@ -92,15 +98,19 @@ final class ResultWriter {
     void sendCopyOut(Portal portal, StatementResult result, ZoneId zone) {
         try (RowStream rows = new RowStream(result.rows())) {
             Action.CopyOut copy = (Action.CopyOut) portal.getPlan().getAction();
-            CopyWriter format = CopyWriter.create(
+            Supplier<CopyWriter> formats = () -> CopyWriter.create(
                     copy.options(),
                     Lists.transform(copy.columns(), ResultColumn::name),
                     Lists.transform(copy.columns(), ResultColumn::type),
                     zone);
+            CopyWriter format = formats.get();
             sendDescription(portal);
             writer.writeCopyOutResponse(copy.columns().size(), copy.options().format() == CopyOptions.Format.BINARY);
             writeCopyData(format.formatHeader());
-            long rowCount = streamRows(portal, rows, 0, row -> writeCopyData(format.formatRow(row)));
+            long rowCount = streamRows(portal, rows, 0, target -> {
+                CopyWriter rowFormat = formats.get();
+                return row -> target.writeCopyData(rowFormat.formatRow(row));
+            });
             writeCopyData(format.formatTrailer());
             writer.writeSignal(Signal.COPY_DONE);
             sendCompletion(portal, formatTag(portal, rowCount));
@@ -118,7 +128,8 @@ final class ResultWriter {
         }
     }
 
-    private long streamRows(Portal portal, RowStream rows, int maxRowCount, Consumer<Row> rowWriter) {
+    private long streamRows(
+            Portal portal, RowStream rows, int maxRowCount, Function<MessageWriter, Consumer<Row>> encoderFactory) {
         // The rows of a write may belong to a commit, whose acknowledgment a late cancellation must not turn into an
         // error.
         boolean isWrite = portal.getPlan().getAction() instanceof Action.Write;
@@ -130,23 +141,35 @@ final class ResultWriter {
                 output.flush(cancellation);
             }
         };
+        Consumer<Row> encoder = encoderFactory.apply(writer);
+        ParallelRowWriter parallelWriter = null;
         long rowCount = 0;
         activity.setPhase(SessionActivity.Phase.SENDING, null);
         for (Row row;
                 (maxRowCount <= 0 || rowCount < maxRowCount) && (row = rows.readRow(beforeFetch)) != null;
                 rowCount++) {
-            rowWriter.accept(row);
-            output.flushIfFull(cancellation);
+            if (rowCount == MAX_SERIAL_ROW_COUNT && maxRowCount <= 0 && !isSubscription) {
+                parallelWriter = new ParallelRowWriter(writer, encoderFactory, cancellation);
+            }
+            if (parallelWriter != null) {
+                parallelWriter.writeRow(row);
+            } else {
+                encoder.accept(row);
+                output.flushIfFull(cancellation);
+            }
+        }
+        if (parallelWriter != null) {
+            parallelWriter.finish();
         }
         activity.setPhase(SessionActivity.Phase.PROCESSING, null);
         return rowCount;
     }
 
-    private void writeDataRow(Portal portal, Row row, ZoneId zone) {
+    private static void writeDataRow(MessageWriter target, Portal portal, Row row, ZoneId zone) {
         List<ResultColumn> columns =
                 Objects.requireNonNull(portal.getPlan().planned().columns());
         Formats formats = portal.getResultFormats();
-        writer.writeDataRow(columns.size(), index -> {
+        target.writeDataRow(columns.size(), index -> {
             Object value = row.get(index);
             if (value == null) {
                 return null;

@@ -8,6 +8,7 @@ import dev.tidemark.sql.value.TypeNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,13 @@ public final class MessageWriter {
 
     public OutputBuffer getOutput() {
         return output;
+    }
+
+    /** Returns the encoding of what {@code messages} writes, and leaves the output unchanged. Any thread may call it. */
+    public byte[] encodeMessages(Consumer<MessageWriter> messages) {
+        OutputBuffer scratch = output.createScratch();
+        messages.accept(new MessageWriter(scratch));
+        return scratch.takeDeferred();
     }
 
     public void writeSignal(Signal signal) {

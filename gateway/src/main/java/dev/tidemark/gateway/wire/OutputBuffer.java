@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,14 @@ public final class OutputBuffer {
 
     public OutputBuffer(ClientConnection connection) {
         this.connection = connection;
+    }
+
+    /** Returns an empty buffer that defers all messages. It is on the heap, so it needs no release. */
+    OutputBuffer createScratch() {
+        OutputBuffer scratch = new OutputBuffer(connection);
+        scratch.buffer = Unpooled.buffer(FLUSH_THRESHOLD_BYTES);
+        scratch.startDeferring();
+        return scratch;
     }
 
     /** Starts a message and returns the buffer for its body. A message that is never ended is dropped. */

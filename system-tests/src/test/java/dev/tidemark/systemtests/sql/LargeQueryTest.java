@@ -1,0 +1,77 @@
+package dev.tidemark.systemtests.sql;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+
+/** Queries that are large enough to run on several threads, or that let the workers rank computed columns. */
+class LargeQueryTest extends ThreeNodeFixture {
+    private static final int ROW_COUNT = 120_000;
+
+    @AutoClose
+    private Connection connection;
+
+    @BeforeAll
+    void insertRows() throws SQLException {
+        connection = cluster.connect();
+        executeAll(
+                connection,
+                "CREATE TABLE items (id int PRIMARY KEY, next_id int NOT NULL)",
+                "INSERT INTO items SELECT n, n + 1 FROM generate_series(1, " + ROW_COUNT + ") n");
+    }
+
+    @Test
+    void largeResultsKeepTheirOrder() throws SQLException, IOException {
+        List<String> expected = IntStream.range(0, ROW_COUNT)
+                .mapToObj(index -> String.valueOf(ROW_COUNT - index))
+                .toList();
+        String query = "SELECT id FROM items ORDER BY next_id DESC";
+        StringWriter copied = new StringWriter();
+        connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT", copied);
+        assertThat(copied.toString().lines().toList()).isEqualTo(expected);
+        assertThat(listRows(connection, query).stream().map(List::getFirst).toList())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void aggregateOverALargeJoinCountsEachRowOnce() throws SQLException {
+        assertThat(listRows(
+                        connection,
+                        "SELECT b.id % 2, count(*), count(DISTINCT a.id), max(b.next_id)"
+                                + " FROM items a JOIN items b ON b.id = a.next_id GROUP BY 1 ORDER BY 1"))
+                .containsExactly(List.of("0", "60000", "60000", "120001"), List.of("1", "59999", "59999", "120000"));
+    }
+
+    @Test
+    void topRowsByAnExpressionAreExact() throws SQLException {
+        assertThat(listRows(connection, "SELECT id FROM items ORDER BY id % 1000 DESC, id LIMIT 2 OFFSET 1"))
+                .containsExactly(List.of("1999"), List.of("2999"));
+    }
+
+    @Test
+    void errorInOneRowFailsTheQuery() {
+        for (String query : List.of(
+                "SELECT id FROM items ORDER BY 1000000 / (id - 110000) LIMIT 1",
+                "SELECT id FROM items WHERE 1 / (id - 110000) = 0 ORDER BY id % 1000 DESC LIMIT 1",
+                "SELECT sum(1 / (b.id - 110000)) FROM items a JOIN items b ON b.id = a.next_id",
+                "SELECT 1 / (id - 110000) FROM items")) {
+            assertThatThrownBy(() -> listRows(connection, query))
+                    .as(query)
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("22012"));
+        }
+    }
+}
