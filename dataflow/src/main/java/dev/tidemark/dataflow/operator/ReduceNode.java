@@ -42,6 +42,10 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
         input.collectInitialReads(context, reads);
     }
 
+    private boolean hasExtremes() {
+        return usages.stream().anyMatch(usage -> usage.needsLeast() || usage.needsGreatest());
+    }
+
     private final class ReduceOperator extends GroupingOperator<AggregateGroup> {
         private final int inputWidth = keyWidth + 1 + layout.sums().size();
         private final AggregateGroup.Shape shape;
@@ -55,7 +59,7 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
                     layout,
                     keyWidth,
                     usages,
-                    monotonic && execution.readsCommittedSnapshot(),
+                    monotonic && hasExtremes() && execution.readsCommittedSnapshot(),
                     new SpilledValues.SharedStore(execution));
         }
 
