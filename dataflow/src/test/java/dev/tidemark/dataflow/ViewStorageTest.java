@@ -80,9 +80,7 @@ class ViewStorageTest {
             assertThat(TestPlans.addUpdates(new HashMap<>(), dataflow.hydrate(database.getTimestamp())))
                     .containsOnlyKeys(Row.of(1L, 1L, 1L, 1L, 1L, 9250L));
         }
-        // A dataflow that advances first probes whether the group is small.
-        assertThat(database.getReturnedRowCount() - rowCountBefore)
-                .isLessThan(mode == DataflowPlan.Mode.LIVE ? 5000 : 10);
+        assertThat(database.getReturnedRowCount() - rowCountBefore).isLessThan(10);
     }
 
     @Test

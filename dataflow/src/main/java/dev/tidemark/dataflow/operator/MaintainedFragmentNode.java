@@ -94,10 +94,14 @@ record MaintainedFragmentNode(
                 return readers.apply(null).openOrAwaitRows(execution, timestamp);
             }
             DataSource viewSource = execution.getSource().openViewSource(timestamp);
-            if (viewSource == null || isDefinitionSmall(keys, timestamp)) {
+            if (viewSource == null) {
                 return null;
             }
-            UpdateCursor rows = readers.apply(keys).openRows(execution.createChild(false, viewSource), keys, timestamp);
+            Execution viewExecution = execution.createChild(false, viewSource);
+            if (isDefinitionSmall(viewExecution, keys, timestamp)) {
+                return null;
+            }
+            UpdateCursor rows = readers.apply(keys).openRows(viewExecution, keys, timestamp);
             if (rows == null) {
                 return null;
             }
@@ -108,12 +112,15 @@ record MaintainedFragmentNode(
         }
 
         /** Probes with the first load. A write keeps the rows that it has read, so it does not fetch them twice. */
-        private boolean isDefinitionSmall(@Nullable List<Row> keys, long timestamp) {
+        private boolean isDefinitionSmall(Execution viewExecution, @Nullable List<Row> keys, long timestamp) {
             if (hasProbed || !isProbeBounded || execution.readsCommittedSnapshot()) {
                 return false;
             }
             hasProbed = true;
             long rowBudget = execution.getLimits().maxViewLagRowCount() / PROBE_BUDGET_DIVISOR;
+            if (readers.apply(null).estimateRowCount(viewExecution, keys, timestamp) > rowBudget) {
+                return false;
+            }
             try (Execution probe =
                     execution.createChild(execution.isLive(), new MeteredSource(execution.getSource(), rowBudget))) {
                 return Cursors.tryCollect(definition.start(probe).load(keys, timestamp), rowBudget) != null;

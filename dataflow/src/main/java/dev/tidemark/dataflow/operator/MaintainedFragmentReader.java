@@ -63,6 +63,22 @@ final class MaintainedFragmentReader {
         return operator;
     }
 
+    /** Returns the number of input rows that the first batch of stored rows with {@code keys} stands for. */
+    long estimateRowCount(Execution execution, @Nullable List<Row> keys, long timestamp) {
+        try (UpdateCursor stored = openStoredRows(execution, keys, timestamp)) {
+            List<Update> batch = stored.next();
+            while (batch != null && batch.isEmpty()) {
+                batch = stored.next();
+            }
+            return batch == null
+                    ? 0
+                    : batch.stream()
+                            .mapToLong(update -> AdditiveRows.getCount(update.row(), keyColumns.size())
+                                    .toLong())
+                            .sum();
+        }
+    }
+
     /** Returns at least the rows with {@code keys}, or null if the copy has errors, is not built or lags. */
     @Nullable
     UpdateCursor openRows(Execution execution, @Nullable List<Row> keys, long timestamp) {
@@ -146,6 +162,13 @@ final class MaintainedFragmentReader {
         }
     }
 
+    private UpdateCursor openStoredRows(Execution execution, @Nullable List<Row> keys, long readTimestamp) {
+        ReadSpec spec = copies.createTableSpec(keys, execution.getContext());
+        return AccessPathEvaluator.isEmpty(spec.condition())
+                ? Cursors.EMPTY
+                : execution.getSource().read(spec, readTimestamp);
+    }
+
     /** Returns null if the definition must be evaluated, because it has errors or its changes cannot be computed. */
     private @Nullable UpdateCursor openCorrectedRows(
             Execution execution,
@@ -154,10 +177,7 @@ final class MaintainedFragmentReader {
             long progress,
             long timestamp,
             long rowBudget) {
-        ReadSpec spec = copies.createTableSpec(keys, execution.getContext());
-        UpdateCursor stored = AccessPathEvaluator.isEmpty(spec.condition())
-                ? Cursors.EMPTY
-                : execution.getSource().read(spec, readTimestamp);
+        UpdateCursor stored = openStoredRows(execution, keys, readTimestamp);
         Map<Bytes, Row> corrections = null;
         try {
             corrections = computeCorrections(execution, progress, timestamp, rowBudget);
