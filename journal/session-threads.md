@@ -1,11 +1,12 @@
-# Sessions on virtual threads
+# Sessions on the event loops
 
 ## Problem
 
-A gateway serves 10,000 sessions whose logic blocks on RPCs. Each runs on a virtual thread, and Netty's event loops only
-move bytes. That costs two hand-offs per round trip, and virtual threads are not preempted.
+A gateway serves 10,000 sessions whose logic blocks on RPCs. Each runs on a virtual thread. In release 0.1.0 those ran on
+the JDK's shared scheduler, and Netty's event loops only moved bytes. That cost two hand-offs per round trip, and virtual
+threads are not preempted.
 
-## Where the time goes
+## Where the time went on the shared scheduler
 
 pgbench against one gateway of three nodes on a 32-core machine, 500,000 rows, one 3 s run each. CPU time is that of the whole
 node, which is also a worker and a log replica.
@@ -25,6 +26,37 @@ the scheduler's carriers about 35%. In a read or an UPDATE with literals, normal
 further. Writing to the socket from the session's thread would save one hand-off, but Netty can close the descriptor at any
 time, and a reused descriptor would send one client's rows to another. We did not build it.
 
+## One carrier for a loop and its sessions
+
+Under `freight` the shared scheduler's carriers used 4.4 vCPUs and waited another 4.4 for a processor, more than any other
+kind of thread. In a sweep they waited 16. The options were:
+
+- **Sessions as state machines on the loops.** No hand-off, but the transaction machine, the commit loop and the dataflow
+  cursors all block, and would have to be rewritten as callbacks. Rejected without being built.
+- **Virtual threads that a loop schedules itself.** The code keeps blocking. JDK 25 has no public interface for this, only a
+  package-private constructor, so the JVM needs `--add-opens`, and a later JDK may need a change in `VirtualThreads`. Chosen.
+
+The loop is itself a virtual thread in the same run queue as its sessions. It polls, lets every session that became runnable
+run, and then flushes all their writes. Each loop has its own connection to each peer, so a call and its response stay on
+one thread. The hedging timeout of a read uses the loop's timer instead of waking the JDK's timer thread.
+
+`freight` at scale 1 on an otherwise idle 32-vCPU machine, with and without this one commit, in alternating runs with probes
+compiled in:
+
+| Steady state | Shared scheduler | Loops |
+|---|---|---|
+| Correction p50, ms | 3.4, 3.1, 3.5 | 2.9, 6.3, 3.7 |
+| Correction p99, ms | 10.4, 9.2, 15.0 | 9.8, 365, 13.6 |
+| Evaluation of a write, p99 in ms | 5.8, 4.9, 7.6 | 3.8, 15, 4.5 |
+| Busy vCPUs | 19.4, 18.7, 19.7 | 16.5, 19.0, 17.7 |
+| vCPUs that the host withheld | 0.1, 0.0, 0.2 | 0.1, 1.1, 1.0 |
+
+The gain is about 2 vCPUs of 19. We expected a clear gain in latency too, and these runs do not show one: the host withheld
+a processor in two of them, and in the second, large merges ran and the log's `fdatasync` had a p99 of 11 ms.
+
+The change exposed an older defect. A receive-buffer allocator that is set as an option reads once per poll, so a pipeline
+that exceeded the current buffer reached its session in pieces, and each piece cost a replication round.
+
 ## Starvation
 
 With two carriers, three CPU-bound queries delayed a login by about 5 s, until they timed out. Cancel requests need a carrier too.
@@ -38,3 +70,8 @@ With two carriers, three CPU-bound queries delayed a login by about 5 s, until t
 The machine was heavily loaded in all three. We expected yielding to work. On JDK 25 a yielding thread goes to a submission queue, and
 a carrier keeps draining the queue that it last took from, so the computations only take turns with each other. The watchdog
 also covers code that never checks for cancellation, such as a sort.
+
+On a loop, one computation would stall sockets as well, including the worker's reads on the same node. The watchdog now gives
+the run queue a new carrier once a slice has used 1 ms of CPU time while others wait. It counts CPU time because, on a
+saturated machine, wall time makes every preempted carrier look stuck, and more threads make that worse. A session whose slice
+took over 2 ms runs its next eight slices in a pool, so a long statement delays its loop once and not once per page.

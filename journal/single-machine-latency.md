@@ -21,6 +21,20 @@ The scheduler's statistics explain the gap. A correction passes through about 20
 
 The model test of the workers failed on the second change. Repeated additions to one key at one timestamp had taken two positions in the change history. The defect was older, and small transactions of a view could have reached it too; additions are now summed per key.
 
+## Compiler options
+
+After a start or a failover, latency stays high until the JIT has compiled the hot paths, and the first sweep compiles more (2
+vCPUs for its whole duration). Six symmetric nodes of one cluster got three sets of options, so that all saw the same load and the
+same busy machine. CPU seconds of each node, at 2,400 corrections/s, one run:
+
+| Options | Compiler threads, first 48 s | Other threads, next 25 s |
+|---|---|---|
+| Defaults | 37.3, 36.7 | 22.1, 23.2 |
+| `FreqInlineSize=100`, `InlineSmallCode=1000` | 15.5, 15.7 | 23.5, 24.0 |
+| The same, with the code cache on huge pages | 15.6, 16.3 | 22.3, 21.9 |
+
+Less inlining costs about 5% in the steady state, and huge pages recover it. Both are now the default.
+
 ## What did not work
 
 - **Generational Shenandoah with huge pages**, to get compressed references and fewer TLB misses: 3.6 vCPUs per worker instead of 2.4, and a median of 30 to 90 ms. ZGC stays.

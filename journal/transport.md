@@ -5,8 +5,10 @@ uses the same transport, so that one TLS configuration covers everything and no 
 
 ## Design
 
-- Four lanes, each with its own connections and event loops. Priorities within one connection were rejected: a frame that
+- Five lanes, each with its own connections and event loops. Priorities within one connection were rejected: a frame that
   is already in the socket buffer cannot be overtaken, and its encoding would still occupy the shared thread.
+- The fifth lane, for the workers' feed, came later. On the replication lane, the leader encoded six responses to workers
+  before it could send the next entry to a follower. Its gain was not measured apart from [the loops](session-threads.md).
 - Callers put calls in a queue and wake the event loop once. It encodes all waiting calls into one buffer and flushes
   once, so batches form under load without a timer.
 - A call to the local node runs its handler on the calling thread, without encoding.
