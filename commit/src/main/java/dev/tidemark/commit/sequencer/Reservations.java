@@ -43,6 +43,11 @@ final class Reservations {
         return active.isEmpty();
     }
 
+    boolean isHeldBy(CommitRequest request) {
+        return request.reservation() != null
+                && active.containsKey(request.reservation().ownerId());
+    }
+
     /** Returns whether a reservation of another transaction covers one of {@code effects} or a table of the request's stage. */
     boolean defers(CommitRequest request, List<Effect> effects) {
         Reservation own = request.reservation() == null

@@ -46,6 +46,7 @@ public final class Sequencer {
     private final ContentionTracker contention = new ContentionTracker();
     private final PlanRegistry plans = new PlanRegistry();
     private final Reservations reservations = new Reservations();
+    private final StageTurns turns;
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
     private List<Pending<CommitRequest>> deferredCommits = new ArrayList<>();
     private boolean reservationEnded;
@@ -66,6 +67,7 @@ public final class Sequencer {
         tail = new Tail(state.lastTimestamp(), maxTailBytes);
         ledger = new Ledger(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
         folder = new Folder(tail, plans, contention);
+        turns = new StageTurns(clock);
         lastDecayMicros = clock.getMonotonicMicros();
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
     }
@@ -142,6 +144,9 @@ public final class Sequencer {
     private void orderCommit(Pending<CommitRequest> pending) {
         CommitRequest request = pending.request();
         SequencerResponse response = checkPreconditions(request);
+        if (response == null && mustWaitForTurn(request)) {
+            response = createMismatch(false, StageTurns.RETRY_DELAY_MICROS);
+        }
         if (response == null) {
             Folder.Result result = folder.fold(request, ledger.getState(), ledger.getLastTimestamp() + 1);
             response = result == null ? handleMismatch(request) : commitUnlessDeferred(request, result);
@@ -154,7 +159,14 @@ public final class Sequencer {
         if (!(response instanceof Mismatch mismatch && mismatch.reserved())) {
             releaseReservation(request);
         }
+        turns.recordResponse(request, response);
         ledger.reply(pending.recipient(), response);
+    }
+
+    /** The holder of a reservation is already delaying small commits, so it finishes first. */
+    private boolean mustWaitForTurn(CommitRequest request) {
+        CommitRequest.StageCommit stage = request.stage();
+        return stage != null && !reservations.isHeldBy(request) && turns.mustWait(stage);
     }
 
     /** Returns the response to a request that cannot commit, whatever it read. */
@@ -245,6 +257,7 @@ public final class Sequencer {
     }
 
     private SequencerResponse appendChunk(SequencerRequest.AppendChunk request) {
+        turns.recordChunk(request.stageId());
         ClusterState.OpenStage stage = ledger.getState().stages().get(request.stageId());
         if (stage == null) {
             return refuseDroppedStage();
@@ -286,6 +299,9 @@ public final class Sequencer {
     }
 
     private SequencerResponse appendProposal(ControlRecord record) {
+        if (record instanceof ControlRecord.StageDropped(long droppedStageId)) {
+            turns.endTurn(droppedStageId);
+        }
         if (record instanceof ControlRecord.TopologyChanged(Topology topology)
                 && topology.version() != ledger.getState().topology().version() + 1) {
             return refuse(

@@ -163,6 +163,35 @@ class SequencerTest {
     }
 
     @Test
+    void youngerStageWaitsUntilTheOlderOneCommits() {
+        long olderStageId = claimTurn();
+        long youngerStageId = log.openStage();
+        assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Mismatch.class);
+        assertResponse(log.draftInsert(2), Committed.class);
+        assertResponse(log.draftInsert(0).withRead(selectAll()).withStage(olderStageId, 0), Committed.class);
+        assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Committed.class);
+    }
+
+    @Test
+    void turnLastsWhileItsStageGrows() {
+        long olderStageId = claimTurn();
+        long youngerStageId = log.openStage();
+        log.advanceClock(StageTurns.IDLE_TIMEOUT_MICROS);
+        appendChunk(olderStageId, 0);
+        log.advanceClock(StageTurns.IDLE_TIMEOUT_MICROS);
+        assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Mismatch.class);
+        log.advanceClock(1);
+        assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Committed.class);
+    }
+
+    @Test
+    void droppedStageLosesItsTurn() {
+        log.submit(new SequencerRequest.Propose(new ControlRecord.StageDropped(claimTurn())));
+        long youngerStageId = log.openStage();
+        assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Committed.class);
+    }
+
+    @Test
     void reservationOfDeadHolderTimesOut() {
         reserve(selectKey(1), 7);
         CompletableFuture<SequencerResponse> matching = log.draftInsert(1).submit();
@@ -201,6 +230,15 @@ class SequencerTest {
         assertThat(provokeMismatch(selectAll(), 8).reserved())
                 .as("a younger transaction")
                 .isFalse();
+    }
+
+    /** Returns the id of a stage whose transaction has read the whole table and had a mismatch. */
+    private long claimTurn() {
+        long stageId = log.openStage();
+        RequestDraft request = log.draftInsert(0).withRead(selectAll()).withStage(stageId, 0);
+        log.draftInsert(1).submit();
+        assertResponse(request, Mismatch.class);
+        return stageId;
     }
 
     private void reserve(ReadSpec spec, long ownerId) {

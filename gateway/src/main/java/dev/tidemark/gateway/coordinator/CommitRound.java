@@ -121,8 +121,7 @@ final class CommitRound {
                 workspace.openStage().prepareCommit();
             }
             state.setPhase(Progress.Phase.CATCHING_UP);
-            catchUpStartNanos = services.platform().getNanos();
-            workspace.moveTo(refreshView());
+            catchUpToLatestView();
             live.evaluate();
             live.checkStagedKeys();
             long durationNanos = services.platform().getNanos() - catchUpStartNanos;
@@ -150,7 +149,7 @@ final class CommitRound {
                 return createResult(committed);
             }
             case SequencerResponse.Mismatch mismatch -> catchUp(mismatch);
-            case SequencerResponse.CatalogMismatch _ -> workspace.moveTo(refreshView());
+            case SequencerResponse.CatalogMismatch _ -> catchUpToLatestView();
             case SequencerResponse.Refused(SqlError error) -> throw error.toException();
             case SequencerResponse.Indeterminate _ -> {
                 return resolveOutcome();
@@ -192,9 +191,13 @@ final class CommitRound {
         } else {
             services.platform()
                     .sleep(TimeUnit.MICROSECONDS.toNanos(mismatch.retryDelayMicros()), state.getCancellation());
-            catchUpStartNanos = services.platform().getNanos();
-            workspace.moveTo(refreshView());
+            catchUpToLatestView();
         }
+    }
+
+    private void catchUpToLatestView() {
+        catchUpStartNanos = services.platform().getNanos();
+        workspace.moveTo(refreshView());
     }
 
     /**

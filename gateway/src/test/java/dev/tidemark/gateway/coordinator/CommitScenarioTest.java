@@ -45,6 +45,32 @@ class CommitScenarioTest {
         assertThat(statistics.reservationCount()).isEqualTo(1);
     }
 
+    @Test
+    void slowStagedInsertIsNotOvertakenByStagedUpdates() {
+        runToCompletion(() -> {
+            client.executeWrite("INSERT INTO audit SELECT n, 0 FROM generate_series(1, 60) AS n");
+            client.executeWrite("INSERT INTO holds SELECT n, 0 FROM generate_series(1, 40) AS n");
+        });
+        cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(2));
+        CompletableFuture<CommitReport> report = new CompletableFuture<>();
+        for (int index = 0; index < 3; index++) {
+            SimulatedClient writer = createClient("writer" + index);
+            String update = "UPDATE holds SET account_id = account_id + 1 WHERE id % 3 = " + index;
+            platform.runInBackground(() -> {
+                writer.connect();
+                while (!report.isDone()) {
+                    assertThat(writer.executeWrite(update).error()).isNull();
+                }
+            });
+        }
+
+        runToCompletion(() -> report.complete(
+                client.executeWrite("INSERT INTO holds SELECT branch, 0 FROM audit ON CONFLICT (id) DO NOTHING")));
+
+        assertThat(report.join().results().getFirst().rowCount()).isEqualTo(20);
+        assertThat(report.join().statistics().attemptCount()).isBetween(2, 4);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
