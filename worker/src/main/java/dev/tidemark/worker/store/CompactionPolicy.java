@@ -12,6 +12,9 @@ final class CompactionPolicy {
     /** All layers are merged when at least one entry in this many can be discarded. */
     private static final int GARBAGE_RATIO = 4;
 
+    /** A staged deletion with more runs is rewritten as one, because a scan seeks in each. */
+    private static final int MAX_DELETION_RUN_COUNT = 8;
+
     private static final long MAX_SMALL_LAYER_BYTES = 1 << 20;
     private static final int MIN_SMALL_LAYER_COUNT = 16;
 
@@ -53,9 +56,21 @@ final class CompactionPolicy {
             }
         }
         return stored.stream()
-                .filter(layer -> layer instanceof DeltaLayer && layer.getByteCount() > MIN_LAYER_BYTES)
+                .filter(layer -> layer instanceof DeltaLayer delta && needsRewrite(delta))
                 .limit(1)
                 .toList();
+    }
+
+    /** Reads rarely find their key in a deletion, and a later merge discards it, so rewriting it first would be wasted. */
+    private static boolean needsRewrite(DeltaLayer layer) {
+        boolean isDeletion = 2 * countTombstones(layer) > layer.getEntryCount();
+        return layer.getByteCount() > MIN_LAYER_BYTES
+                && (!isDeletion || layer.runs().size() > MAX_DELETION_RUN_COUNT);
+    }
+
+    private static long countTombstones(Layer layer) {
+        List<Run> runs = layer instanceof RunLayer runLayer ? List.of(runLayer.newest()) : layer.getRuns();
+        return runs.stream().mapToLong(run -> run.getSummary().tombstoneCount()).sum();
     }
 
     /** A time-ordered keyspace is merged only so that frequent staged commits do not keep thousands of files mapped. */
@@ -91,8 +106,8 @@ final class CompactionPolicy {
         long discardableCount = 0;
         for (Layer layer : stored) {
             entryCount += layer.getEntryCount();
-            if (layer.getMaxTimestamp() <= horizon.since() && layer instanceof RunLayer runLayer) {
-                discardableCount += runLayer.newest().getSummary().tombstoneCount();
+            if (layer.getMaxTimestamp() <= horizon.since()) {
+                discardableCount += countTombstones(layer);
             }
         }
         return discardableCount > 0 && discardableCount * GARBAGE_RATIO >= entryCount;

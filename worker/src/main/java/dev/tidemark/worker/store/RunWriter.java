@@ -71,6 +71,11 @@ final class RunWriter implements AutoCloseable {
         }
     }
 
+    /** Counts the last entry, a delta that only retracts its key, as a tombstone. */
+    void countRetraction() {
+        tombstoneCount++;
+    }
+
     boolean endsWithKey(Cursor entry) {
         return entryCount > 0 && previousKey.matches(entry);
     }

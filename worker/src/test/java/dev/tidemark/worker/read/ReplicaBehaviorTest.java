@@ -24,6 +24,7 @@ import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.Run;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -166,7 +167,7 @@ class ReplicaBehaviorTest {
 
     @Test
     void plannedMergeKeepsItsInputsWhileTheirTableIsDropped() throws IOException {
-        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, ROW_COUNT, -1));
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(ROW_COUNT, 2 * ROW_COUNT, 1));
         applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
         Keyspace rows = replica.getReplica().resolveTable(ITEMS_ID).getKeyspace();
         List<Run> inputs = rows.getLayers().get(1).getRuns();
@@ -179,6 +180,31 @@ class ReplicaBehaviorTest {
         assertThatNoException().isThrownBy(() -> inputs.forEach(Run::verifyBlocks));
         merge.task().run();
         waitUntilEmpty();
+    }
+
+    @Test
+    void stagedDeletionIsMergedOnlyOnceItCanBeDiscarded() {
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, ROW_COUNT / 2, -1));
+        long timestamp = applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
+        Keyspace rows = replica.getReplica().resolveTable(ITEMS_ID).getKeyspace();
+        assertThat(rows.planCompaction(Horizon.INITIAL)).isNull();
+
+        rows.planCompaction(new Horizon(timestamp, 0)).task().run();
+
+        assertThat(rows.getLayers().stream().mapToLong(Layer::getEntryCount).sum())
+                .isEqualTo(ROW_COUNT / 2);
+    }
+
+    @Test
+    void commitOfPreparedStageWritesNoRun() {
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, ROW_COUNT, -1));
+        applyEntry();
+        replica.getReplica().prepareStage(STAGE_ID).join();
+        long byteCount = replica.getReplica().getDirectory().getByteCount();
+
+        applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
+
+        assertThat(replica.getReplica().getDirectory().getByteCount()).isEqualTo(byteCount);
     }
 
     @Test
