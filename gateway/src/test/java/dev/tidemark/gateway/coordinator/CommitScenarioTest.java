@@ -6,6 +6,9 @@ import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,27 +51,35 @@ class CommitScenarioTest {
     @Test
     void slowStagedInsertIsNotOvertakenByStagedUpdates() {
         runToCompletion(() -> {
-            client.executeWrite("INSERT INTO audit SELECT n, 0 FROM generate_series(1, 60) AS n");
+            client.executeWrite("INSERT INTO audit SELECT n, 0 FROM generate_series(1, 40) AS n");
             client.executeWrite("INSERT INTO holds SELECT n, 0 FROM generate_series(1, 40) AS n");
         });
         cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(2));
-        CompletableFuture<CommitReport> report = new CompletableFuture<>();
+        int insertCount = 10;
+        List<Integer> attemptCounts = new ArrayList<>();
         for (int index = 0; index < 3; index++) {
             SimulatedClient writer = createClient("writer" + index);
             String update = "UPDATE holds SET account_id = account_id + 1 WHERE id % 3 = " + index;
             platform.runInBackground(() -> {
                 writer.connect();
-                while (!report.isDone()) {
+                while (attemptCounts.size() < insertCount) {
                     assertThat(writer.executeWrite(update).error()).isNull();
                 }
             });
         }
 
-        runToCompletion(() -> report.complete(
-                client.executeWrite("INSERT INTO holds SELECT branch, 0 FROM audit ON CONFLICT (id) DO NOTHING")));
+        runToCompletion(() -> {
+            for (int index = 1; index <= insertCount; index++) {
+                CommitReport report = client.executeWrite("INSERT INTO holds SELECT branch + " + 10 * index
+                        + ", 0 FROM audit ON CONFLICT (id) DO NOTHING");
+                assertThat(report.results().getFirst().rowCount()).isEqualTo(10);
+                attemptCounts.add(report.statistics().attemptCount());
+            }
+        });
 
-        assertThat(report.join().results().getFirst().rowCount()).isEqualTo(20);
-        assertThat(report.join().statistics().attemptCount()).isBetween(2, 4);
+        assertThat(Collections.max(attemptCounts))
+                .as("attempts: %s", attemptCounts)
+                .isBetween(2, 4);
     }
 
     @ParameterizedTest
