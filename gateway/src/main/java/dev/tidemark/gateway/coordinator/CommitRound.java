@@ -248,6 +248,10 @@ final class CommitRound {
             services.settling().recordStagedCommit(committed.lastTimestamp());
         }
         workspace.markStageCommitted();
+        if (live.isSmall() && mismatchCount == 0) {
+            services.throttle()
+                    .recordSmallCommit(catchUpStartNanos, services.platform().getNanos());
+        }
         if (newCatalog == null) {
             services.views()
                     .observe(committed.lastTimestamp(), live.getCatalog().version());

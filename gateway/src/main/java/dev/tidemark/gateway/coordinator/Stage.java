@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ final class Stage {
 
     /** A slower worker stalls at the commit instead, and reads go to the other replicas. */
     private static final long PREPARE_TIMEOUT_MILLIS = 1_000;
+
+    /** A throttled stage makes up for this much delay, because the chunks of all partitions fill at about the same time. */
+    private static final long MAX_THROTTLE_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Services services;
     private final SequencerClient sequencer;
@@ -62,6 +66,7 @@ final class Stage {
     private long chunkTimestamp;
     private long validatedTimestamp;
     private long unpreparedBytes;
+    private long nextSendNanos;
 
     private record TablePartition(int tableId, int partition) {}
 
@@ -71,6 +76,7 @@ final class Stage {
         this.services = services;
         sequencer = services.sequencer();
         this.cancellation = cancellation;
+        nextSendNanos = services.platform().getNanos();
         partitionCount = services.views().getView().topology().getPartitionCount();
         chunkBytes = services.limits().chunkBytes();
         buffers = new ChunkBuffers(partitionCount, chunkBytes);
@@ -193,11 +199,24 @@ final class Stage {
     }
 
     private void send(List<SequencerRequest.ChunkData> chunks) {
+        long byteCount =
+                chunks.stream().mapToLong(chunk -> chunk.updates().getLength()).sum();
+        waitForThrottle(byteCount);
         SequencerRequest.AppendChunk request = new SequencerRequest.AppendChunk(id, chunkCount, chunks);
         chunkCount = request.sequence() + 1;
-        chunks.forEach(chunk -> unpreparedBytes += chunk.updates().getLength());
+        unpreparedBytes += byteCount;
         pendingChunks.add(new PendingChunk(request, sequencer.startCall(request)));
         awaitChunks(MAX_CHUNKS_IN_FLIGHT);
+    }
+
+    /** Waits until the earlier chunks have taken their time, and then accounts for {@code byteCount} further bytes. */
+    private void waitForThrottle(long byteCount) {
+        long nowNanos = services.platform().getNanos();
+        if (nextSendNanos - nowNanos > 0) {
+            services.platform().sleep(nextSendNanos - nowNanos, cancellation.get());
+        }
+        nextSendNanos = Math.max(nextSendNanos, nowNanos - MAX_THROTTLE_CREDIT_NANOS)
+                + services.throttle().getSendNanos(byteCount, nowNanos);
     }
 
     private void awaitChunks(int maxPendingCount) {
