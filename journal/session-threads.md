@@ -73,5 +73,7 @@ also covers code that never checks for cancellation, such as a sort.
 
 On a loop, one computation would stall sockets as well, including the worker's reads on the same node. The watchdog now gives
 the run queue a new carrier once a slice has used 1 ms of CPU time while others wait. It counts CPU time because, on a
-saturated machine, wall time makes every preempted carrier look stuck, and more threads make that worse. A session whose slice
-took over 2 ms runs its next eight slices in a pool, so a long statement delays its loop once and not once per page.
+saturated machine, wall time makes every preempted carrier look stuck, and more threads make that worse. A session that
+cost its loop the carrier runs its next eight slices in a pool, so a long statement delays the loop once and not once per page.
+At first any slice of over 2 ms of wall time had that effect. On an oversubscribed machine, preempted point UPDATEs then moved to
+the pool, which took 10% of a node's CPU.

@@ -49,6 +49,11 @@ final class RunQueue implements Executor {
         }
     }
 
+    /** Returns false on other threads, and on a carrier that has been replaced. */
+    boolean isOnCarrier() {
+        return Thread.currentThread() == carrier.thread;
+    }
+
     boolean isEmpty() {
         return slices.isEmpty();
     }

@@ -5,8 +5,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Schedules one virtual thread, and the threads that it starts. After a long slice, their next few slices run in a pool
- * instead of on the loop's carrier, so a long computation delays the loop only once.
+ * Schedules one virtual thread, and the threads that it starts. After a slice that cost the loop its carrier, their next
+ * few slices run in a pool, so a long computation delays the loop only once.
  */
 final class SliceScheduler implements Executor {
     static final long LONG_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -14,13 +14,13 @@ final class SliceScheduler implements Executor {
     /** The number of consecutive short slices after which the thread returns to its loop. */
     static final int POOLED_SLICE_COUNT = 8;
 
-    private final Executor runQueue;
+    private final RunQueue runQueue;
     private final Executor pool;
 
     /** Updated without synchronization, because it only selects between two executors. */
     private volatile int remainingPooledCount;
 
-    SliceScheduler(Executor runQueue, Executor pool) {
+    SliceScheduler(RunQueue runQueue, Executor pool) {
         this.runQueue = runQueue;
         this.pool = pool;
     }
@@ -46,7 +46,8 @@ final class SliceScheduler implements Executor {
         long startNanos = System.nanoTime();
         slice.run();
         int remainingCount = remainingPooledCount;
-        if (System.nanoTime() - startNanos > LONG_SLICE_NANOS) {
+        // A slice that ends on the carrier may only have been preempted.
+        if (System.nanoTime() - startNanos > LONG_SLICE_NANOS && !runQueue.isOnCarrier()) {
             remainingPooledCount = POOLED_SLICE_COUNT;
         } else if (remainingCount > 0) {
             remainingPooledCount = remainingCount - 1;

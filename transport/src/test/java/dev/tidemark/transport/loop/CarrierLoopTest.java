@@ -5,15 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.transport.Sockets;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.nio.NioIoHandler;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -98,27 +96,48 @@ class CarrierLoopTest {
     }
 
     @Test
-    void movesAThreadToThePoolAfterALongSliceAndBackAfterShortOnes() {
-        List<String> executors = new ArrayList<>();
-        SliceScheduler scheduler = new SliceScheduler(recordAndRun(executors, "loop"), recordAndRun(executors, "pool"));
-        scheduler.execute(() -> spinFor(2 * SliceScheduler.LONG_SLICE_NANOS));
-        do {
-            scheduler.execute(() -> {});
-        } while (executors.getLast().equals("pool"));
-        assertThat(executors)
-                .startsWith("loop", "pool")
-                .hasSizeGreaterThanOrEqualTo(SliceScheduler.POOLED_SLICE_COUNT + 2);
+    void movesAThreadToThePoolAfterItLostTheCarrierAndBackAfterShortSlices() throws Exception {
+        startLoop(Sockets.createIoHandlerFactory());
+        AtomicInteger pooledCount = new AtomicInteger();
+        SliceScheduler scheduler = new SliceScheduler(loop.getRunQueue(), slice -> {
+            pooledCount.incrementAndGet();
+            slice.run();
+        });
+        occupyCarrier(scheduler);
+        while (runSlice(scheduler) != Thread.currentThread()) {
+            Thread.sleep(1);
+        }
+        while (runSlice(scheduler) == Thread.currentThread()) {
+            Thread.sleep(1);
+        }
+        assertThat(pooledCount).hasValueGreaterThanOrEqualTo(SliceScheduler.POOLED_SLICE_COUNT);
     }
 
     @Test
-    void runsSlicesOnTheLoopWhileThePoolIsFull() {
-        List<String> executors = new ArrayList<>();
-        SliceScheduler scheduler = new SliceScheduler(recordAndRun(executors, "loop"), _ -> {
+    void runsSlicesOnTheLoopWhileThePoolIsFull() throws Exception {
+        startLoop(Sockets.createIoHandlerFactory());
+        AtomicBoolean wasRejected = new AtomicBoolean();
+        SliceScheduler scheduler = new SliceScheduler(loop.getRunQueue(), _ -> {
+            wasRejected.set(true);
             throw new RejectedExecutionException();
         });
-        scheduler.execute(() -> spinFor(2 * SliceScheduler.LONG_SLICE_NANOS));
-        scheduler.execute(() -> {});
-        assertThat(executors).containsExactly("loop", "loop");
+        occupyCarrier(scheduler);
+        while (!wasRejected.get()) {
+            assertThat(runSlice(scheduler).getName()).isEqualTo("test-loop");
+        }
+    }
+
+    private void occupyCarrier(SliceScheduler scheduler) {
+        scheduler.execute(() -> {
+            do {
+                spinFor(2 * SliceScheduler.LONG_SLICE_NANOS);
+            } while (loop.getRunQueue().isOnCarrier());
+        });
+    }
+
+    /** Returns the thread that ran an empty slice. */
+    private static Thread runSlice(SliceScheduler scheduler) throws Exception {
+        return CompletableFuture.supplyAsync(Thread::currentThread, scheduler).get();
     }
 
     private void startLoop(IoHandlerFactory ioHandlers) {
@@ -136,13 +155,6 @@ class CarrierLoopTest {
             }
         });
         return result;
-    }
-
-    private static Executor recordAndRun(List<String> executors, String name) {
-        return task -> {
-            executors.add(name);
-            task.run();
-        };
     }
 
     private static int takeItem(Mailbox<Integer> mailbox) {
