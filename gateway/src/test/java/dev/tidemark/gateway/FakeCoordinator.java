@@ -116,7 +116,7 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public synchronized @Nullable CommitReport changeCatalog(
-            Catalog newCatalog, @Nullable Statement write, TransactionId id, Cancellation cancellation) {
+            Catalog newCatalog, List<Statement> writes, TransactionId id, Cancellation cancellation) {
         if (newCatalog.version() != catalog.version() + 1) {
             return null;
         }

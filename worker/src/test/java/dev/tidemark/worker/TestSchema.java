@@ -34,7 +34,7 @@ public final class TestSchema {
             new Accumulation(null, List.of(createColumn(CATEGORY)), List.of(createColumn(AMOUNT)));
 
     public static final List<ColumnDefinition> ITEM_COLUMNS = List.of(
-            new ColumnDefinition("id", SqlType.INT8, true, null, null, null, false, false),
+            ColumnDefinition.of("id", SqlType.INT8).withNotNull(true),
             ColumnDefinition.of("category", SqlType.INT8),
             ColumnDefinition.of("amount", SqlType.INT8),
             ColumnDefinition.of("label", SqlType.TEXT));

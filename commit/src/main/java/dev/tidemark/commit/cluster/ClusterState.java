@@ -88,73 +88,66 @@ public record ClusterState(
 
     /** Returns the state after the entry that ends at {@code timestamp} and has the control bytes {@code control}. */
     public ClusterState applyEntry(long timestamp, Bytes control) {
-        ClusterState next = new ClusterState(
-                timestamp, catalog, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
-        for (ControlRecord record : LogFormat.decodeControl(control)) {
-            next = next.apply(record);
-        }
-        return next;
+        Builder next = new Builder();
+        LogFormat.decodeControl(control).forEach(next::apply);
+        return next.build(timestamp);
     }
 
     public ClusterState apply(ControlRecord record) {
-        return switch (record) {
-            case ControlRecord.CatalogChanged(Catalog newCatalog) ->
-                new ClusterState(
-                        lastTimestamp, newCatalog, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
-            case ControlRecord.TopologyChanged(Topology newTopology) ->
-                new ClusterState(
-                        lastTimestamp, catalog, newTopology, since, outcomesSince, stages, sequences, fencedSessionIds);
-            case ControlRecord.RetentionAdvanced retention ->
-                new ClusterState(
-                        lastTimestamp,
-                        catalog,
-                        topology,
-                        Math.max(since, retention.since()),
-                        Math.max(outcomesSince, retention.outcomesSince()),
-                        stages,
-                        sequences,
-                        fencedSessionIds);
-            case ControlRecord.StageOpened opened ->
-                withStage(opened.stageId(), new OpenStage(opened.gatewayInstance(), Bytes.EMPTY));
-            case ControlRecord.ChunkAppended chunk ->
-                withStage(
-                        chunk.stageId(),
-                        Objects.requireNonNull(stages.get(chunk.stageId())).withChunk(chunk.sequence()));
-            case ControlRecord.StageCommitted(long stageId) -> withStage(stageId, null);
-            case ControlRecord.StageDropped(long stageId) -> withStage(stageId, null);
-            case ControlRecord.SequenceAdvanced sequence ->
-                new ClusterState(
-                        lastTimestamp,
-                        catalog,
-                        topology,
-                        since,
-                        outcomesSince,
-                        stages,
-                        copyWith(sequences, sequence.sequenceId(), sequence.allocatedCount()),
-                        fencedSessionIds);
-            case ControlRecord.SessionFenced(String sessionId) -> withFencedSession(sessionId);
-        };
+        Builder next = new Builder();
+        next.apply(record);
+        return next.build(lastTimestamp);
     }
 
-    private ClusterState withStage(long stageId, @Nullable OpenStage stage) {
-        return new ClusterState(
-                lastTimestamp,
-                catalog,
-                topology,
-                since,
-                outcomesSince,
-                copyWith(stages, stageId, stage),
-                sequences,
-                fencedSessionIds);
-    }
+    /** Starts as a copy of the enclosing state. It replaces collections and never modifies them. */
+    private final class Builder {
+        private Catalog catalog = catalog();
+        private Topology topology = topology();
+        private long since = since();
+        private long outcomesSince = outcomesSince();
+        private Map<Long, OpenStage> stages = stages();
+        private Map<Integer, Long> sequences = sequences();
+        private Set<String> fencedSessionIds = fencedSessionIds();
 
-    private ClusterState withFencedSession(String sessionId) {
-        LinkedHashSet<String> sessionIds = new LinkedHashSet<>(fencedSessionIds);
-        sessionIds.add(sessionId);
-        if (sessionIds.size() > MAX_FENCED_SESSION_COUNT) {
-            sessionIds.removeFirst();
+        void apply(ControlRecord record) {
+            switch (record) {
+                case ControlRecord.CatalogChanged(Catalog newCatalog) -> catalog = newCatalog;
+                case ControlRecord.TopologyChanged(Topology newTopology) -> topology = newTopology;
+                case ControlRecord.RetentionAdvanced retention -> {
+                    since = Math.max(since, retention.since());
+                    outcomesSince = Math.max(outcomesSince, retention.outcomesSince());
+                }
+                case ControlRecord.StageOpened opened ->
+                    setStage(opened.stageId(), new OpenStage(opened.gatewayInstance(), Bytes.EMPTY));
+                case ControlRecord.ChunkAppended chunk ->
+                    setStage(
+                            chunk.stageId(),
+                            Objects.requireNonNull(stages.get(chunk.stageId())).withChunk(chunk.sequence()));
+                case ControlRecord.StageCommitted(long stageId) -> setStage(stageId, null);
+                case ControlRecord.StageDropped(long stageId) -> setStage(stageId, null);
+                case ControlRecord.SequenceAdvanced sequence ->
+                    sequences = copyWith(sequences, sequence.sequenceId(), sequence.allocatedCount());
+                case ControlRecord.SessionFenced(String sessionId) -> fenceSession(sessionId);
+            }
         }
-        return new ClusterState(lastTimestamp, catalog, topology, since, outcomesSince, stages, sequences, sessionIds);
+
+        private void setStage(long stageId, @Nullable OpenStage stage) {
+            stages = copyWith(stages, stageId, stage);
+        }
+
+        private void fenceSession(String sessionId) {
+            LinkedHashSet<String> sessionIds = new LinkedHashSet<>(fencedSessionIds);
+            sessionIds.add(sessionId);
+            if (sessionIds.size() > MAX_FENCED_SESSION_COUNT) {
+                sessionIds.removeFirst();
+            }
+            fencedSessionIds = sessionIds;
+        }
+
+        ClusterState build(long timestamp) {
+            return new ClusterState(
+                    timestamp, catalog, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
+        }
     }
 
     private static <K, V> Map<K, V> copyWith(Map<K, V> map, K key, @Nullable V value) {

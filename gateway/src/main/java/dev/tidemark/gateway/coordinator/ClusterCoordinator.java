@@ -79,7 +79,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public @Nullable CommitReport changeCatalog(
-            Catalog newCatalog, @Nullable Statement write, TransactionId id, Cancellation cancellation) {
+            Catalog newCatalog, List<Statement> writes, TransactionId id, Cancellation cancellation) {
         ClusterView view = services.views().refresh(cancellation);
         if (view.catalog().version() + 1 != newCatalog.version()) {
             return null;
@@ -91,14 +91,12 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         state.setCancellation(cancellation);
         RoundResult result;
         try (Workspace workspace = new Workspace(services, state, view, false)) {
-            if (write != null) {
-                workspace.add(write);
-            }
+            writes.forEach(workspace::add);
             result = new CommitRound(
                             services,
                             state,
                             workspace,
-                            List.of(new CommitRequest.Boundary(write == null ? 0 : 1, id, true)),
+                            List.of(new CommitRequest.Boundary(writes.size(), id, true)),
                             newCatalog)
                     .run();
         } catch (Workspace.PlanChangedException e) {

@@ -28,13 +28,12 @@ public interface Coordinator {
     Transaction begin(TransactionOptions options);
 
     /**
-     * Replaces the catalog, atomically with {@code write}, which is planned against the catalog before the change.
+     * Replaces the catalog, atomically with {@code writes}, which is planned against the catalog before the change.
      *
      * @return null, with nothing written, if the version of {@code newCatalog} is no longer the next one
      */
     @Nullable
-    CommitReport changeCatalog(
-            Catalog newCatalog, @Nullable Statement write, TransactionId id, Cancellation cancellation);
+    CommitReport changeCatalog(Catalog newCatalog, List<Statement> writes, TransactionId id, Cancellation cancellation);
 
     /** Returns the outcome of {@code requestId}. If it has none, this call records that it will never commit. */
     Outcome lookUpOutcome(String requestId, Cancellation cancellation);

@@ -19,7 +19,6 @@ import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.DdlStep;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the steps of a DDL statement. Each is a compare-and-set on the catalog version, repeated if other DDL wins. */
 final class DdlExecutor {
@@ -83,8 +82,13 @@ final class DdlExecutor {
             Catalog changed = result.catalog();
             if (changed != null) {
                 checkAdministratorRemains(changed);
-                Long writtenCount =
-                        committer.commitCatalog(changed, createWrite(result.write(), changed), last, cancellation);
+                Long writtenCount = committer.commitCatalog(
+                        changed,
+                        result.writes().stream()
+                                .map(write -> createWrite(write, changed))
+                                .toList(),
+                        last,
+                        cancellation);
                 if (writtenCount == null) {
                     continue;
                 }
@@ -95,10 +99,7 @@ final class DdlExecutor {
         }
     }
 
-    private @Nullable Statement createWrite(StatementPlan.@Nullable Write write, Catalog catalog) {
-        if (write == null) {
-            return null;
-        }
+    private Statement createWrite(StatementPlan.Write write, Catalog catalog) {
         ExecutablePlan executable = ExecutablePlan.compile(write, catalog);
         return new Statement(_ -> executable, context, null);
     }

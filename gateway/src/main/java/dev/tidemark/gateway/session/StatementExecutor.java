@@ -169,7 +169,11 @@ final class StatementExecutor {
             parts.add(createStatement(portal, index, context, null));
         }
         long inputBytes = portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes();
-        machine.submitWrite(portal.getPlan().getKind(), parts, inputBytes, receiver);
+        // TRUNCATE tells the client nothing about the rows, so it can wait for COMMIT and delete those that exist then.
+        boolean isDeferred =
+                portal.getPlan().planned().action() instanceof Action.Truncate && machine.isInTransactionBlock();
+        machine.submitWrite(
+                isDeferred ? StatementKind.BLIND_WRITE : portal.getPlan().getKind(), parts, inputBytes, receiver);
     }
 
     private void executeCopyIn(

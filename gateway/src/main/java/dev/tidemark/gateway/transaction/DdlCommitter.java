@@ -7,6 +7,7 @@ import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.sql.catalog.Catalog;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the catalog changes of one DDL statement. */
@@ -23,16 +24,16 @@ public final class DdlCommitter {
     }
 
     /**
-     * Commits {@code catalog} with {@code write}, and throws the write's error if it fails.
+     * Commits {@code catalog} with {@code writes}, and throws the error of one that fails.
      *
      * @param completesStatement whether the change is the last one, which gets the request id and counts as the commit
-     * @return the row count of the write, or null if another change took the catalog's version first
+     * @return the row count of the writes, or null if another change took the catalog's version first
      */
     public @Nullable Long commitCatalog(
-            Catalog catalog, @Nullable Statement write, boolean completesStatement, Cancellation cancellation) {
+            Catalog catalog, List<Statement> writes, boolean completesStatement, Cancellation cancellation) {
         resources.activity().setPhase(SessionActivity.Phase.COMMITTING, null);
         CommitReport report =
-                resources.coordinator().changeCatalog(catalog, write, allocateId(completesStatement), cancellation);
+                resources.coordinator().changeCatalog(catalog, writes, allocateId(completesStatement), cancellation);
         if (report == null) {
             return null;
         }

@@ -388,7 +388,7 @@ public final class TransactionMachine {
     private static SqlException createReadDependentRefusal() {
         return SqlError.of(
                         SqlState.ACTIVE_SQL_TRANSACTION,
-                        "a read-dependent write (UPDATE, DELETE, TRUNCATE, INSERT ... SELECT or ON CONFLICT) cannot run inside a transaction block")
+                        "a read-dependent write (UPDATE, DELETE, INSERT ... SELECT or ON CONFLICT) cannot run inside a transaction block")
                 .withHint(ATOMIC_MODE_HINT)
                 .toException();
     }

@@ -70,7 +70,7 @@ final class SimulatedClient {
                 Catalog newCatalog = step.apply(coordinator.refreshCatalog(new Cancellation()), StatementContext.EMPTY)
                         .catalog();
                 report = coordinator.changeCatalog(
-                        newCatalog, null, new TransactionId.Session(name, ++transactionCount), new Cancellation());
+                        newCatalog, List.of(), new TransactionId.Session(name, ++transactionCount), new Cancellation());
             }
             history.recordCommit(report.timestamps().getFirst(), List.of(), List.of());
         }

@@ -13,7 +13,8 @@ dataStatement
     | COPY (qualifiedName nameList? | subquery) direction=(FROM | TO)
         (stream=(STDIN | STDOUT) | PROGRAM? STRING)
         WITH? ('(' option (',' option)* ')' | legacyCopyOption*)                      # copy
-    | TRUNCATE TABLE? ONLY? qualifiedName (',' qualifiedName)* (CONTINUE IDENTITY)? (CASCADE | RESTRICT)?  # truncate
+    | TRUNCATE TABLE? ONLY? qualifiedName (',' qualifiedName)* ((CONTINUE | RESTART) IDENTITY)?
+        (CASCADE | RESTRICT)?                                                         # truncate
     | SUBSCRIBE TO? (qualifiedName | subquery) (WITH '(' option (',' option)* ')')?
         (AS OF asOf=operand)? (UP TO upTo=operand)?                                   # subscribe
     ;
@@ -39,10 +40,11 @@ assignment: (identifier | nameList) '=' expression;
 returning: RETURNING selectList;
 
 definition
-    : CREATE TABLE ifNotExists? qualifiedName '(' tableElement (',' tableElement)* ')' withOptions?  # createTable
+    : CREATE UNLOGGED? TABLE ifNotExists? qualifiedName '(' tableElement (',' tableElement)* ')'
+        withOptions?                                                                  # createTable
     | CREATE TABLE ifNotExists? qualifiedName nameList? AS query (WITH NO? DATA)?     # createTableAs
     | CREATE UNIQUE? INDEX CONCURRENTLY? (ifNotExists? name=identifier)? ON ONLY? qualifiedName
-        (USING method=identifier)? '(' sortItem (',' sortItem)* ')'
+        (USING method=identifier)? '(' indexItem (',' indexItem)* ')'
         (INCLUDE nameList)? withOptions? where?                                       # createIndex
     | CREATE (OR REPLACE)? MATERIALIZED? VIEW ifNotExists? qualifiedName nameList? withOptions?
         AS query (WITH DATA)?                                                         # createView
@@ -55,6 +57,7 @@ definition
     | ALTER SYSTEM (SET settingAssignment | RESET qualifiedName)                      # alterSystem
     ;
 
+indexItem: expression operatorClass=IDENTIFIER? (ASC | DESC)? (NULLS (FIRST | LAST))?;
 tableElement: tableConstraint | columnDefinition;
 columnDefinition: identifier typeName columnConstraint*;
 columnConstraint
@@ -64,14 +67,19 @@ columnConstraint
         | PRIMARY KEY
         | UNIQUE
         | CHECK '(' expression ')'
-        | GENERATED (ALWAYS | BY DEFAULT) AS IDENTITY
+        | GENERATED (ALWAYS | BY DEFAULT) AS IDENTITY ('(' sequenceOption+ ')')?
         )
     ;
+sequenceOption: (START WITH? | INCREMENT BY? | CACHE) signedInteger | NO (MINVALUE | MAXVALUE | CYCLE);
+signedInteger: '-'? INTEGER;
 tableConstraint: (CONSTRAINT identifier)? (PRIMARY KEY nameList | UNIQUE nameList | CHECK '(' expression ')');
 alteration
     : ADD tableConstraint                                                             # addConstraint
     | ADD COLUMN? ifNotExists? columnDefinition                                       # addColumn
     | DROP CONSTRAINT ifExists? identifier (CASCADE | RESTRICT)?                      # dropConstraint
+    | DROP COLUMN? ifExists? identifier (CASCADE | RESTRICT)?                         # dropColumn
+    | ALTER COLUMN? identifier (SET DATA)? TYPE typeName (USING expression)?          # setType
+    | ALTER COLUMN? identifier RESTART (WITH? signedInteger)?                         # restartIdentity
     | ALTER COLUMN? identifier (SET DEFAULT expression | DROP DEFAULT)                # setDefault
     | ALTER COLUMN? identifier (SET | DROP) NOT NULL                                  # setNotNull
     | RENAME (COLUMN? column=identifier)? TO newName=identifier                       # rename
@@ -87,7 +95,9 @@ sessionCommand
     | SAVEPOINT identifier                                                            # savepoint
     | RELEASE SAVEPOINT? identifier                                                   # release
     | SET (SESSION CHARACTERISTICS AS | SESSION | LOCAL)? TRANSACTION transactionModes  # setTransaction
-    | SET (SESSION | local=LOCAL)? (TIME ZONE (DEFAULT | LOCAL | optionValue) | NAMES STRING | settingAssignment)  # set
+    | SET (SESSION | local=LOCAL)? (TIME ZONE timeZone | NAMES STRING | settingAssignment)  # set
+    | SET CONSTRAINTS ALL (DEFERRED | IMMEDIATE)                                      # setConstraints
+    | COMMENT ON (TABLE | COLUMN | INDEX | MATERIALIZED? VIEW) qualifiedName IS (STRING | NULL)  # comment
     | RESET settingName                                                               # reset
     | SHOW settingName                                                                # show
     | PREPARE identifier ('(' typeName (',' typeName)* ')')? AS plannable             # prepare
@@ -100,6 +110,7 @@ sessionCommand
         (qualifiedName (',' qualifiedName)*)?                                         # vacuum
     | REFRESH MATERIALIZED VIEW CONCURRENTLY? qualifiedName                           # refresh
     ;
+timeZone: DEFAULT | LOCAL | INTERVAL STRING (HOUR TO MINUTE)? | optionValue;
 transactionModes: (transactionMode (','? transactionMode)*)?;
 transactionMode: ISOLATION LEVEL isolationLevel | READ (ONLY | WRITE) | NOT? DEFERRABLE;
 isolationLevel: SERIALIZABLE | REPEATABLE READ | READ (COMMITTED | UNCOMMITTED);
@@ -213,14 +224,15 @@ identifier
     | EXISTS | EXTRACT | OPERATOR | POSITION | ROW | SUBSTRING | TRIM | VALUES
     ;
 unreservedKeyword
-    : ABORT | ADD | ADMINISTRATOR | ALTER | ALWAYS | AT | BEGIN | BY | CASCADE | CHAIN | CHAR | CHARACTER
-    | CHARACTERISTICS | CLOSE | COMMIT | COMMITTED | CONFLICT | CONTINUE | COPY | CSV | DATA | DAY
-    | DEALLOCATE | DELETE | DELIMITER | DISCARD | DOUBLE | DROP | ENCODING | ENCRYPTED | ESCAPE | EXECUTE
-    | EXPLAIN | FILTER | FIRST | GENERATED | HEADER | HOUR | IDENTITY | IF | INCLUDE | INDEX | INSERT | INTERVAL
-    | ISOLATION | KEY | LAST | LEVEL | LOCAL | LOCKED | LOGIN | MATERIALIZED | MINUTE | MONTH | NAMES | NEXT | NO
-    | NOTHING | NOWAIT | NULLS | ORDINALITY | OVERRIDING | PASSWORD | PRECISION | PREPARE | PROGRAM | QUOTE
-    | READ | REFRESH | RELEASE | RENAME | REPEATABLE | REPLACE | RESET | RESTRICT | ROLE | ROLLBACK | ROWS
-    | SAVEPOINT | SECOND | SERIALIZABLE | SESSION | SET | SHARE | SHOW | SKIP_ | START | STDIN | STDOUT
-    | SUBSCRIBE | SUPERUSER | SYSTEM | TIME | TIMESTAMP | TRANSACTION | TRUNCATE | UNCOMMITTED | UNKNOWN
-    | UNLISTEN | UP | UPDATE | VACUUM | VALUE | VARYING | VIEW | WITHOUT | WORK | WRITE | YEAR | ZONE
+    : ABORT | ADD | ADMINISTRATOR | ALTER | ALWAYS | AT | BEGIN | BY | CACHE | CASCADE | CHAIN | CHAR | CHARACTER
+    | CHARACTERISTICS | CLOSE | COMMENT | COMMIT | COMMITTED | CONFLICT | CONSTRAINTS | CONTINUE | COPY | CSV
+    | CYCLE | DATA | DAY | DEALLOCATE | DEFERRED | DELETE | DELIMITER | DISCARD | DOUBLE | DROP | ENCODING
+    | ENCRYPTED | ESCAPE | EXECUTE | EXPLAIN | FILTER | FIRST | GENERATED | HEADER | HOUR | IDENTITY | IF
+    | IMMEDIATE | INCLUDE | INCREMENT | INDEX | INSERT | INTERVAL | ISOLATION | KEY | LAST | LEVEL | LOCAL | LOCKED
+    | LOGIN | MATERIALIZED | MAXVALUE | MINUTE | MINVALUE | MONTH | NAMES | NEXT | NO | NOTHING | NOWAIT | NULLS
+    | ORDINALITY | OVERRIDING | PASSWORD | PRECISION | PREPARE | PROGRAM | QUOTE | READ | REFRESH | RELEASE | RENAME
+    | REPEATABLE | REPLACE | RESET | RESTART | RESTRICT | ROLE | ROLLBACK | ROWS | SAVEPOINT | SECOND | SERIALIZABLE
+    | SESSION | SET | SHARE | SHOW | SKIP_ | START | STDIN | STDOUT | SUBSCRIBE | SUPERUSER | SYSTEM | TIME
+    | TIMESTAMP | TRANSACTION | TRUNCATE | TYPE | UNCOMMITTED | UNKNOWN | UNLISTEN | UNLOGGED | UP | UPDATE | VACUUM
+    | VALUE | VARYING | VIEW | WITHOUT | WORK | WRITE | YEAR | ZONE
     ;

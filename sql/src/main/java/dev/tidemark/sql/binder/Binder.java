@@ -67,6 +67,13 @@ public final class Binder {
                         .bindUpdate(update.assignments()));
     }
 
+    public BoundWrite bindTruncate(QualifiedName name) {
+        if (RelationNames.findView(context.getCatalog(), name) != null) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
+        }
+        return bindDelete(new DataStatement.Delete(DataStatement.Target.of(name), List.of(), null));
+    }
+
     public BoundWrite bindDelete(DataStatement.Delete delete) {
         return bindWrite(
                 delete.target(),

@@ -40,7 +40,7 @@ final class CallBinder {
     Expression bindCall(ExpressionNode.Call call) {
         String name = call.name().name();
         boolean isBuiltIn = isBuiltIn(call.name());
-        if (isBuiltIn && CallRewrites.rewriteCall(call) instanceof ExpressionNode rewritten) {
+        if (isBuiltIn && CallRewrites.rewriteCall(call, binder.getScope()) instanceof ExpressionNode rewritten) {
             return binder.bind(rewritten);
         }
         if (isBuiltIn && Functions.isAggregate(name)) {

@@ -5,25 +5,37 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Expresses the JSON aggregates by {@code array_agg}, and named arguments by positional ones. */
+/** Expresses the JSON aggregates by {@code array_agg}, a whole row in JSON by its columns, and named arguments by positional ones. */
 final class CallRewrites {
     private static final List<String> INTERVAL_PARAMETERS =
             List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
 
+    private static final Set<String> WHOLE_ROW_FUNCTIONS =
+            Set.of("row_to_json", "to_json", "to_jsonb", "json_agg", "jsonb_agg");
+
     private CallRewrites() {}
 
     /** Returns the equivalent of a call of a built-in function, or null if it needs no rewriting. */
-    static @Nullable ExpressionNode rewriteCall(ExpressionNode.Call call) {
+    static @Nullable ExpressionNode rewriteCall(ExpressionNode.Call call, Scope scope) {
         if (call.arguments().stream().anyMatch(argument -> getArgumentName(argument) != null)) {
             return orderNamedArguments(call);
         }
-        return switch (call.name().name()) {
+        String name = call.name().name();
+        if (WHOLE_ROW_FUNCTIONS.contains(name)
+                && call.arguments().size() == 1
+                && scope.findWholeRow(call.arguments().getFirst()) instanceof List<Scope.Field> fields) {
+            return replaceWholeRow(call, fields);
+        }
+        return switch (name) {
+            case "json_object_agg" -> createCall(call, "to_json", copyCall(call, "jsonb_object_agg", call.arguments()));
             case "jsonb_agg" -> createCall(call, "to_jsonb", collectValues(call, call.arguments()));
             case "json_agg" -> createCall(call, "to_json", collectValues(call, call.arguments()));
             case "jsonb_object_agg" ->
@@ -40,14 +52,34 @@ final class CallRewrites {
         };
     }
 
+    private static ExpressionNode replaceWholeRow(ExpressionNode.Call call, List<Scope.Field> fields) {
+        int position = call.name().position();
+        List<ExpressionNode> members = new ArrayList<>();
+        for (Scope.Field field : fields) {
+            if (field.padded()) {
+                throw SqlException.createUnsupported("a whole-row reference to the nullable side of an outer join");
+            }
+            members.add(new ExpressionNode.Literal(field.name(), SqlType.TEXT));
+            members.add(new ExpressionNode.ColumnReference(field.relationName(), field.name(), position));
+        }
+        return copyCall(
+                call,
+                call.name().name().replace("row_", ""),
+                List.of(ExpressionNode.Call.of("jsonb_build_object", members, position)));
+    }
+
     private static ExpressionNode createCall(ExpressionNode.Call original, String name, ExpressionNode argument) {
         return ExpressionNode.Call.of(name, List.of(argument), original.name().position());
     }
 
     private static ExpressionNode collectValues(ExpressionNode.Call call, List<ExpressionNode> arguments) {
+        return copyCall(call, "array_agg", arguments);
+    }
+
+    private static ExpressionNode copyCall(ExpressionNode.Call call, String name, List<ExpressionNode> arguments) {
         return new ExpressionNode.Call(
                 new QualifiedName(
-                        QualifiedName.CATALOG_SCHEMA, "array_agg", call.name().position()),
+                        QualifiedName.CATALOG_SCHEMA, name, call.name().position()),
                 arguments,
                 call.star(),
                 call.distinct(),

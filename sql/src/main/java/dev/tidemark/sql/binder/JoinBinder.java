@@ -27,7 +27,9 @@ final class JoinBinder {
     }
 
     FromBinder.Source bindJoin(FromNode.Join join, FromBinder.Source left, FromBinder.Source right) {
-        List<Scope.Field> fields = Scope.combineFields(left.fields(), right.fields());
+        List<Scope.Field> fields = Scope.combineFields(
+                listFields(left, join.type() == FromNode.JoinType.RIGHT || join.type() == FromNode.JoinType.FULL),
+                listFields(right, join.type() == FromNode.JoinType.LEFT || join.type() == FromNode.JoinType.FULL));
         DeferredColumns deferred = new DeferredColumns(context);
         ExpressionBinder binder = new ExpressionBinder(
                 context, outer.createChild(fields), Clause.createRowClause("JOIN conditions", deferred));
@@ -76,6 +78,10 @@ final class JoinBinder {
         return new FromBinder.Source(
                 projection.relation(),
                 Relations.concat(FromBinder.createFields(null, names, projection.columns()), inputFields));
+    }
+
+    private static List<Scope.Field> listFields(FromBinder.Source source, boolean padded) {
+        return padded ? source.fields().stream().map(Scope.Field::toPadded).toList() : source.fields();
     }
 
     private Relation createJoin(

@@ -32,10 +32,19 @@ final class Scope {
      * A visible column.
      *
      * @param qualifiedOnly whether {@code *} and unqualified names skip it, as they do a column that USING has merged
+     * @param padded whether an outer join may replace the whole row of its relation by NULLs
      */
-    record Field(@Nullable String relationName, String name, Column column, boolean qualifiedOnly) {
+    record Field(@Nullable String relationName, String name, Column column, boolean qualifiedOnly, boolean padded) {
+        Field(@Nullable String relationName, String name, Column column, boolean qualifiedOnly) {
+            this(relationName, name, column, qualifiedOnly, false);
+        }
+
         Field toQualifiedOnly() {
-            return new Field(relationName, name, column, true);
+            return new Field(relationName, name, column, true, padded);
+        }
+
+        Field toPadded() {
+            return new Field(relationName, name, column, qualifiedOnly, true);
         }
     }
 
@@ -159,6 +168,22 @@ final class Scope {
             throw SqlException.createUnsupported("a whole-row reference");
         }
         throw createError(SqlState.UNDEFINED_COLUMN, "column \"" + reference.name() + "\" does not exist", reference);
+    }
+
+    /** Returns the fields of the relation that {@code node} names, or null if it is anything else, such as a column. */
+    @Nullable
+    List<Field> findWholeRow(ExpressionNode node) {
+        if (!(node instanceof ExpressionNode.ColumnReference reference) || reference.relationName() != null) {
+            return null;
+        }
+        boolean isRelation = false;
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            if (scope.hasOwnColumn(reference.name())) {
+                return null;
+            }
+            isRelation |= scope.hasOwnRelation(reference.name());
+        }
+        return isRelation ? expandStar(reference.name()) : null;
     }
 
     /** Returns the fields of {@code *}, or of {@code relationName.*}. */

@@ -2,6 +2,7 @@ package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
@@ -9,6 +10,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
@@ -76,14 +78,27 @@ final class WriteTarget {
     Expression createDefault(int position, ExpressionBinder binder) {
         ColumnDefinition column = table.columns().get(position);
         if (column.sequenceId() != null) {
-            return context.castForColumn(deferred.addOrdinal(column.sequenceId()), column);
+            return context.castForColumn(
+                    applyNumbering(deferred.addOrdinal(column.sequenceId()), column.getNumbering()), column);
         }
-        if (column.hidden()) {
+        if (column.hidden() && table.primaryKey().contains(position)) {
             return Intrinsics.createRowId(deferred.addOrdinal(null));
         }
         return column.defaultValue() == null
                 ? new Constant(null, column.type())
                 : binder.seedVolatileCalls(column.defaultValue());
+    }
+
+    private Expression applyNumbering(Expression sequenceValue, ColumnDefinition.Numbering numbering) {
+        if (numbering.firstValue() == 1 && numbering.increment() == 1) {
+            return sequenceValue;
+        }
+        Functions functions = context.getFunctions();
+        Expression offset = functions.resolveOperator(
+                "*",
+                functions.resolveOperator("-", sequenceValue, new Constant(1L, SqlType.INT8)),
+                new Constant(numbering.increment(), SqlType.INT8));
+        return functions.resolveOperator("+", offset, new Constant(numbering.firstValue(), SqlType.INT8));
     }
 
     /** Returns the new value of each assigned column, by position. */

@@ -2,6 +2,7 @@ package dev.tidemark.sql.catalog;
 
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missingValue the value of this column in rows that were stored before it was added
  * @param sequenceId the sequence of an identity column
- * @param hidden whether {@code *} omits the column, as it does the row id of a table without a primary key
+ * @param hidden whether no statement can name the column: it is the row id of a table without a primary key, or was dropped
  * @param generatedAlways whether an identity column refuses explicit values
+ * @param numbering how an identity column maps its sequence to values; null stands for {@link Numbering#DEFAULT}
  */
 public record ColumnDefinition(
         String name,
@@ -20,26 +22,73 @@ public record ColumnDefinition(
         @Nullable Object missingValue,
         @Nullable Integer sequenceId,
         boolean hidden,
-        boolean generatedAlways) {
+        boolean generatedAlways,
+        @Nullable Numbering numbering) {
+    /** The sequence's value 1 becomes {@code firstValue}, which differs from {@code start} only after RESTART WITH. */
+    public record Numbering(long start, long firstValue, long increment) {
+        public static final Numbering DEFAULT = new Numbering(1, 1, 1);
+    }
+
     public static ColumnDefinition of(String name, SqlType type) {
-        return new ColumnDefinition(name, type, false, null, null, null, false, false);
+        return new ColumnDefinition(name, type, false, null, null, null, false, false, null);
+    }
+
+    public static ColumnDefinition createHidden(String name, SqlType type) {
+        return new ColumnDefinition(name, type, false, null, null, null, true, false, null);
+    }
+
+    public Numbering getNumbering() {
+        return Objects.requireNonNullElse(numbering, Numbering.DEFAULT);
     }
 
     public ColumnDefinition withName(String newName) {
-        return new ColumnDefinition(
-                newName, type, notNull, defaultValue, missingValue, sequenceId, hidden, generatedAlways);
+        return withDeclaration(newName, type, notNull);
+    }
+
+    public ColumnDefinition withType(SqlType newType) {
+        return withDeclaration(name, newType, notNull);
     }
 
     public ColumnDefinition withNotNull(boolean isNotNull) {
-        return new ColumnDefinition(
-                name, type, isNotNull, defaultValue, missingValue, sequenceId, hidden, generatedAlways);
+        return withDeclaration(name, type, isNotNull);
     }
 
     public ColumnDefinition withDefault(@Nullable Expression value) {
-        return new ColumnDefinition(name, type, notNull, value, missingValue, sequenceId, hidden, generatedAlways);
+        return withValues(value, missingValue);
     }
 
     public ColumnDefinition withMissingValue(@Nullable Object value) {
-        return new ColumnDefinition(name, type, notNull, defaultValue, value, sequenceId, hidden, generatedAlways);
+        return withValues(defaultValue, value);
+    }
+
+    public ColumnDefinition withIdentity(int newSequenceId, boolean isGeneratedAlways, Numbering newNumbering) {
+        return new ColumnDefinition(
+                name,
+                type,
+                notNull,
+                defaultValue,
+                missingValue,
+                newSequenceId,
+                hidden,
+                isGeneratedAlways,
+                newNumbering);
+    }
+
+    private ColumnDefinition withDeclaration(String newName, SqlType newType, boolean isNotNull) {
+        return new ColumnDefinition(
+                newName,
+                newType,
+                isNotNull,
+                defaultValue,
+                missingValue,
+                sequenceId,
+                hidden,
+                generatedAlways,
+                numbering);
+    }
+
+    private ColumnDefinition withValues(@Nullable Expression newDefault, @Nullable Object newMissingValue) {
+        return new ColumnDefinition(
+                name, type, notNull, newDefault, newMissingValue, sequenceId, hidden, generatedAlways, numbering);
     }
 }

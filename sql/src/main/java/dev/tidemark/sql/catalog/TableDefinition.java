@@ -8,6 +8,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A stored table, hash-partitioned by its primary key. Ids are unique among all catalog objects and never reused. */
@@ -89,72 +90,56 @@ public record TableDefinition(
     }
 
     public TableDefinition withIdentity(String newName, TableKind newKind) {
-        return new TableDefinition(
-                id,
-                newName,
-                newKind,
-                columns,
-                primaryKey,
-                primaryKeyName,
-                indexes,
-                uniqueConstraints,
-                checks,
-                accumulations);
+        return copy(builder -> {
+            builder.name = newName;
+            builder.kind = newKind;
+        });
     }
 
     public TableDefinition withColumns(List<ColumnDefinition> newColumns) {
-        return new TableDefinition(
-                id,
-                name,
-                kind,
-                List.copyOf(newColumns),
-                primaryKey,
-                primaryKeyName,
-                indexes,
-                uniqueConstraints,
-                checks,
-                accumulations);
+        return copy(builder -> builder.columns = List.copyOf(newColumns));
     }
 
     public TableDefinition withIndexes(List<Index> newIndexes) {
-        return new TableDefinition(
-                id,
-                name,
-                kind,
-                columns,
-                primaryKey,
-                primaryKeyName,
-                List.copyOf(newIndexes),
-                uniqueConstraints,
-                checks,
-                accumulations);
+        return copy(builder -> builder.indexes = List.copyOf(newIndexes));
     }
 
     public TableDefinition withUniqueConstraints(List<UniqueConstraint> constraints) {
-        return new TableDefinition(
-                id,
-                name,
-                kind,
-                columns,
-                primaryKey,
-                primaryKeyName,
-                indexes,
-                List.copyOf(constraints),
-                checks,
-                accumulations);
+        return copy(builder -> builder.uniqueConstraints = List.copyOf(constraints));
     }
 
     public TableDefinition withChecks(List<CheckConstraint> newChecks) {
+        return copy(builder -> builder.checks = List.copyOf(newChecks));
+    }
+
+    public TableDefinition withAccumulations(List<LocalAccumulation> newAccumulations) {
+        return copy(builder -> builder.accumulations = List.copyOf(newAccumulations));
+    }
+
+    private TableDefinition copy(Consumer<Builder> change) {
+        Builder builder = new Builder();
+        change.accept(builder);
         return new TableDefinition(
                 id,
-                name,
-                kind,
-                columns,
+                builder.name,
+                builder.kind,
+                builder.columns,
                 primaryKey,
                 primaryKeyName,
-                indexes,
-                uniqueConstraints,
-                List.copyOf(newChecks),
-                accumulations);
+                builder.indexes,
+                builder.uniqueConstraints,
+                builder.checks,
+                builder.accumulations);
+    }
+
+    /** The components that a copy may change. */
+    private final class Builder {
+        private String name = name();
+        private TableKind kind = kind();
+        private List<ColumnDefinition> columns = columns();
+        private List<Index> indexes = indexes();
+        private List<UniqueConstraint> uniqueConstraints = uniqueConstraints();
+        private List<CheckConstraint> checks = checks();
+        private List<LocalAccumulation> accumulations = accumulations();
     }
 }

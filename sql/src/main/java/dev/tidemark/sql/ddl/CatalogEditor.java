@@ -62,9 +62,10 @@ final class CatalogEditor {
                 Collections.unmodifiableMap(new TreeMap<>(settings)));
     }
 
-    DdlStep.Result buildResult(StatementPlan.@Nullable Write write) {
-        boolean isUnchanged = write == null && createCatalog(original.version()).equals(original);
-        return new DdlStep.Result(isUnchanged ? null : buildCatalog(), write, List.copyOf(notices));
+    DdlStep.Result buildResult(List<StatementPlan.Write> writes) {
+        boolean isUnchanged =
+                writes.isEmpty() && createCatalog(original.version()).equals(original);
+        return new DdlStep.Result(isUnchanged ? null : buildCatalog(), writes, List.copyOf(notices));
     }
 
     int allocateId() {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Plans DDL. Names are resolved when a step is applied, so the result does not depend on a catalog version. */
 public final class DdlPlanner {
@@ -55,7 +56,7 @@ public final class DdlPlanner {
                     : new DdlStep.Result(
                             MaterializedViews.reconcileStorage(
                                     StoredLiterals.resolveLiterals(catalog, result.catalog(), context), context),
-                            result.write(),
+                            result.writes(),
                             result.notices());
         };
     }
@@ -85,6 +86,9 @@ public final class DdlPlanner {
                         alter.alterations().stream().anyMatch(DdlPlanner::addsKey),
                         (table, context) ->
                                 alter.alterations().forEach(alteration -> table.applyAlteration(alteration, context)));
+            case Definition.TruncateAndRestart truncate ->
+                new Action.Ddl(
+                        List.of((catalog, _) -> truncateAndRestart(catalog, truncate.tables())), null, Map.of(), false);
             case Definition.Administration statement ->
                 new Action.Ddl(
                         List.of(createStep(
@@ -105,7 +109,7 @@ public final class DdlPlanner {
         return (catalog, _) -> {
             CatalogEditor editor = new CatalogEditor(catalog);
             change.accept(editor, createContext(catalog));
-            return editor.buildResult(null);
+            return editor.buildResult(List.of());
         };
     }
 
@@ -130,13 +134,12 @@ public final class DdlPlanner {
     private DdlStep.Result createTableAs(Catalog catalog, Definition.CreateTableAs create, boolean isLastStep) {
         CatalogEditor editor = new CatalogEditor(catalog);
         if (!editor.checkNewName(create.name(), create.ifNotExists())) {
-            return editor.buildResult(null);
+            return editor.buildResult(List.of());
         }
         BindContext context = createContext(catalog);
         BoundQuery query = new Binder(context).bindDefinitionQuery(create.query(), create.columnNames());
         List<Definition.ColumnSpecification> columns = Binder.describeColumns(query.names(), query.outputs()).stream()
-                .map(column -> new Definition.ColumnSpecification(
-                        column.name(), column.type(), false, null, Definition.Identity.NONE))
+                .map(column -> new Definition.ColumnSpecification(column.name(), column.type(), false, null, null))
                 .toList();
         String name = create.name().name();
         TableDefinition template = TableEditor.createTable(
@@ -149,7 +152,8 @@ public final class DdlPlanner {
         TableDefinition pending = PendingTables.findOrAdd(editor, template);
         PendingTables.checkPresent(catalog, pending.id());
         editor.putTable(pending.withIdentity(name, TableKind.BASE));
-        return editor.buildResult(create.withData() ? planFill(createContext(editor.buildCatalog()), create) : null);
+        return editor.buildResult(
+                create.withData() ? List.of(planFill(createContext(editor.buildCatalog()), create)) : List.of());
     }
 
     private static StatementPlan.Write planFill(BindContext context, Definition.CreateTableAs create) {
@@ -157,6 +161,18 @@ public final class DdlPlanner {
                 .bindInsert(new DataStatement.Insert(
                         DataStatement.Target.of(create.name()), List.of(), false, create.query(), null))
                 .createPlan(context.getPlanning());
+    }
+
+    private DdlStep.Result truncateAndRestart(Catalog catalog, List<QualifiedName> names) {
+        CatalogEditor editor = new CatalogEditor(catalog);
+        BindContext context = createContext(catalog);
+        Binder binder = new Binder(context);
+        List<StatementPlan.Write> writes = new ArrayList<>();
+        for (QualifiedName name : names) {
+            writes.add(binder.bindTruncate(name).createPlan(context.getPlanning()));
+            new TableEditor(editor, binder, RelationNames.getTable(catalog, name)).restartIdentities();
+        }
+        return editor.buildResult(writes);
     }
 
     private Action.Ddl planCreateIndex(Definition.CreateIndex create) {
@@ -210,7 +226,7 @@ public final class DdlPlanner {
         }
         if (ifExists && editor.findRelation(name.name()) == null) {
             editor.reportConflict(true, SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
-            return editor.buildResult(null);
+            return editor.buildResult(List.of());
         }
         TableEditor table =
                 new TableEditor(editor, new Binder(createContext(catalog)), RelationNames.getTable(catalog, name));
@@ -218,12 +234,13 @@ public final class DdlPlanner {
         TableDefinition.UniqueConstraint unique = table.getValidation().findUniqueConstraint(table.getTable());
         if (!isLastStep) {
             return unique == null
-                    ? new DdlStep.Result(new CatalogEditor(catalog).buildCatalog(), null, List.of())
+                    ? new DdlStep.Result(new CatalogEditor(catalog).buildCatalog(), List.of(), List.of())
                     : PendingTables.addOnly(catalog, editor.buildCatalog().getTable(unique.keyTableId()));
         }
         if (unique != null) {
             PendingTables.checkPresent(catalog, unique.keyTableId());
         }
-        return editor.buildResult(table.getValidation().planWrite(table.getTable()));
+        return editor.buildResult(Stream.ofNullable(table.getValidation().planWrite(table.getTable()))
+                .toList());
     }
 }

@@ -50,7 +50,7 @@ final class PendingTables {
     static DdlStep.Result addOnly(Catalog catalog, TableDefinition pending) {
         CatalogEditor editor = new CatalogEditor(catalog);
         findOrAdd(editor, pending);
-        return new DdlStep.Result(editor.buildCatalog(), null, List.of());
+        return new DdlStep.Result(editor.buildCatalog(), List.of(), List.of());
     }
 
     /** Fails the second step unless {@code catalog} already has the table {@code tableId}. */

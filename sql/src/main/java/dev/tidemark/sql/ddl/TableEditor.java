@@ -12,6 +12,7 @@ import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.ExpressionCompiler;
@@ -24,6 +25,7 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ final class TableEditor {
     static final String KEY_TABLE_PREFIX = "$keys_";
 
     private static final ColumnDefinition ROW_ID =
-            new ColumnDefinition("$row_id", SqlType.BYTEA, true, null, null, null, true, false);
+            ColumnDefinition.createHidden("$row_id", SqlType.BYTEA).withNotNull(true);
     private static final int MAX_KEY_COLUMN_COUNT = 32;
     private static final String PRIMARY_KEY_SUFFIX = "pkey";
 
@@ -89,6 +91,10 @@ final class TableEditor {
             case Definition.Constraint constraint -> addConstraint(constraint);
             case Definition.AddColumn add -> addColumn(add, context);
             case Definition.DropConstraint drop -> dropConstraint(drop.name(), drop.ifExists());
+            case Definition.DropColumn drop -> dropColumn(drop);
+            case Definition.SetType set -> setType(RelationNames.getColumn(table, set.columnName()), set.type());
+            case Definition.RestartIdentity restart ->
+                restartIdentity(RelationNames.getColumn(table, restart.columnName()), restart.nextValue());
             case Definition.SetDefault set -> setDefault(set);
             case Definition.SetNotNull set ->
                 setNotNull(RelationNames.getColumn(table, set.columnName()), set.notNull());
@@ -150,20 +156,16 @@ final class TableEditor {
                     SqlState.INVALID_TABLE_DEFINITION,
                     "column \"" + specification.name() + "\" has pseudo-type " + type);
         }
-        boolean isIdentity = specification.identity() != Definition.Identity.NONE;
-        if (isIdentity && !List.of(SqlType.INT2, SqlType.INT4, SqlType.INT8).contains(type)) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
+        ColumnDefinition column =
+                ColumnDefinition.of(specification.name(), type).withNotNull(specification.notNull());
+        if (specification.identity()
+                instanceof Definition.Identity(boolean generatedAlways, long start, long increment)) {
+            return ColumnChanges.setIdentity(
+                    column,
+                    catalog.allocateId(),
+                    generatedAlways,
+                    new ColumnDefinition.Numbering(start, start, increment));
         }
-        ColumnDefinition column = new ColumnDefinition(
-                specification.name(),
-                type,
-                specification.notNull(),
-                null,
-                null,
-                isIdentity ? catalog.allocateId() : null,
-                false,
-                specification.identity() == Definition.Identity.ALWAYS);
         return specification.defaultValue() == null
                 ? column
                 : column.withDefault(binder.bindDefault(specification.defaultValue(), column));
@@ -193,9 +195,77 @@ final class TableEditor {
         add.constraints().forEach(this::addConstraint);
     }
 
+    /** The column keeps its position and its stored values, and becomes hidden. */
+    private void dropColumn(Definition.DropColumn drop) {
+        if (drop.ifExists() && RelationNames.findColumn(table, drop.name()) < 0) {
+            catalog.reportConflict(true, SqlState.UNDEFINED_COLUMN, "column \"" + drop.name() + "\" does not exist");
+            return;
+        }
+        int position = RelationNames.getColumn(table, drop.name());
+        if (table.primaryKey().contains(position)) {
+            throw SqlException.createUnsupported("dropping a column of the primary key by which a table is stored");
+        }
+        if (table.columns().stream().filter(column -> !column.hidden()).count() == 1) {
+            throw SqlException.createUnsupported("dropping the last column of a table");
+        }
+        checkNoViewReads(position, SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
+        table.indexes().stream()
+                .filter(index -> index.columns().contains(position))
+                .forEach(index -> dropIndex(index.name()));
+        update(table.withChecks(table.checks().stream()
+                .filter(check -> !Expressions.collectColumns(check.predicate()).get(position))
+                .toList()));
+        // A running statement may hold old rows with the missing value, which later reads must still equal.
+        replaceColumn(
+                position,
+                column -> ColumnDefinition.createHidden("$dropped_" + position, column.type())
+                        .withMissingValue(column.missingValue()));
+    }
+
+    private void setType(int position, SqlType type) {
+        checkNoViewReads(position, SqlState.FEATURE_NOT_SUPPORTED);
+        replaceColumn(position, _ -> ColumnChanges.widenType(table, position, type));
+    }
+
+    private void checkNoViewReads(int position, SqlState state) {
+        if (ColumnChanges.findReader(catalog.buildCatalog(), table.id(), position) instanceof ViewDefinition view) {
+            throw SqlError.of(
+                            state,
+                            "view \"" + view.name() + "\" reads column \""
+                                    + table.columns().get(position).name() + "\"")
+                    .withHint("Drop the view first.")
+                    .toException();
+        }
+    }
+
+    void restartIdentities() {
+        IntStream.range(0, table.columns().size())
+                .filter(position -> table.columns().get(position).sequenceId() != null)
+                .forEach(position -> restartIdentity(position, null));
+    }
+
+    /** The column gets a new sequence, so that no gateway uses a value that it has reserved from the old one. */
+    private void restartIdentity(int position, @Nullable Long nextValue) {
+        ColumnDefinition column = table.columns().get(position);
+        if (column.sequenceId() == null) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "column \"" + column.name() + "\" of relation \"" + table.name() + "\" is not an identity column");
+        }
+        ColumnDefinition.Numbering old = column.getNumbering();
+        ColumnDefinition.Numbering numbering = new ColumnDefinition.Numbering(
+                old.start(), Objects.requireNonNullElse(nextValue, old.start()), old.increment());
+        replaceColumn(
+                position,
+                _ -> ColumnChanges.setIdentity(column, catalog.allocateId(), column.generatedAlways(), numbering));
+    }
+
     private void appendColumn(ColumnDefinition column) {
         if (!column.hidden()
-                && table.columns().stream().filter(other -> !other.hidden()).count() >= Limits.MAX_COLUMN_COUNT) {
+                && table.columns().stream()
+                                .filter(other -> !other.equals(ROW_ID))
+                                .count()
+                        >= Limits.MAX_COLUMN_COUNT) {
             throw new SqlException(
                     SqlState.TOO_MANY_COLUMNS, "tables can have at most " + Limits.MAX_COLUMN_COUNT + " columns");
         }

@@ -18,7 +18,9 @@ import dev.tidemark.sql.parser.SqlParser.SubscribeContext;
 import dev.tidemark.sql.parser.SqlParser.TruncateContext;
 import dev.tidemark.sql.parser.SqlParser.UpdateContext;
 import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ParsedStatement;
+import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.syntax.QueryNode;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
@@ -37,18 +39,23 @@ final class DataStatementBuilder {
     private final ExpressionBuilder expressions = queries.getExpressions();
 
     ParsedStatement buildStatement(DataStatementContext context) {
+        if (context instanceof TruncateContext truncate && truncate.RESTART() != null) {
+            return new DefinitionBuilder()
+                    .describeStatement(context, new Definition.TruncateAndRestart(getTableNames(truncate)));
+        }
         return classifyStatement(
                 context,
                 switch (context) {
                     case PlainStatementContext plain -> buildPlannable(plain.plannable());
                     case ExplainContext explain -> buildExplain(explain);
                     case CopyContext copy -> buildCopy(copy);
-                    case TruncateContext truncate ->
-                        new DataStatement.Truncate(truncate.qualifiedName().stream()
-                                .map(Tokens::getQualifiedName)
-                                .toList());
+                    case TruncateContext truncate -> new DataStatement.Truncate(getTableNames(truncate));
                     default -> buildSubscribe((SubscribeContext) context);
                 });
+    }
+
+    private static List<QualifiedName> getTableNames(TruncateContext context) {
+        return context.qualifiedName().stream().map(Tokens::getQualifiedName).toList();
     }
 
     ParsedStatement buildStatement(PlannableContext context) {

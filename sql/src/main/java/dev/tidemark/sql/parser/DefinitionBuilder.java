@@ -26,7 +26,6 @@ import dev.tidemark.sql.parser.SqlParser.RenameContext;
 import dev.tidemark.sql.parser.SqlParser.SetDefaultContext;
 import dev.tidemark.sql.parser.SqlParser.SetNotNullContext;
 import dev.tidemark.sql.parser.SqlParser.SettingAssignmentContext;
-import dev.tidemark.sql.parser.SqlParser.SortItemContext;
 import dev.tidemark.sql.parser.SqlParser.TableConstraintContext;
 import dev.tidemark.sql.parser.SqlParser.TableElementContext;
 import dev.tidemark.sql.parser.SqlParser.UserOptionContext;
@@ -34,12 +33,15 @@ import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.StatementKind;
+import dev.tidemark.sql.value.ValueFormats;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one statement that changes the catalog. */
@@ -62,7 +64,10 @@ final class DefinitionBuilder {
     private final ExpressionBuilder expressions = queries.getExpressions();
 
     ParsedStatement buildStatement(DefinitionContext context) {
-        Definition node = buildDefinition(context);
+        return describeStatement(context, buildDefinition(context));
+    }
+
+    ParsedStatement describeStatement(ParserRuleContext context, Definition node) {
         String commandTag = switch (node) {
             case Definition.CreateTable _ -> "CREATE TABLE";
             case Definition.CreateTableAs create -> create.withData() ? "SELECT" : "CREATE TABLE AS";
@@ -70,6 +75,7 @@ final class DefinitionBuilder {
             case Definition.CreateView create -> create.materialized() ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW";
             case Definition.Drop drop -> "DROP " + drop.kind().toString().toUpperCase(Locale.ROOT);
             case Definition.AlterTable _ -> "ALTER TABLE";
+            case Definition.TruncateAndRestart _ -> "TRUNCATE TABLE";
             case Definition.CreateUser _ -> "CREATE ROLE";
             case Definition.AlterUser _ -> "ALTER ROLE";
             case Definition.DropUser _ -> "DROP ROLE";
@@ -154,7 +160,7 @@ final class DefinitionBuilder {
         SqlType serialType = context.typeName().array != null
                 ? null
                 : SERIAL_TYPES.get(TypeBuilder.getTypeName(context.typeName().simpleType()));
-        Definition.Identity identity = serialType == null ? Definition.Identity.NONE : Definition.Identity.BY_DEFAULT;
+        Definition.Identity identity = serialType == null ? null : Definition.Identity.SERIAL;
         Set<Boolean> notNullDeclarations = new HashSet<>();
         ExpressionNode defaultValue = null;
         for (ColumnConstraintContext constraint : context.columnConstraint()) {
@@ -166,16 +172,16 @@ final class DefinitionBuilder {
                         new Definition.Check(constraintName, expressions.buildExpression(constraint.expression())));
             } else if (constraint.PRIMARY() != null || constraint.UNIQUE() != null) {
                 constraints.add(new Definition.Key(constraintName, constraint.PRIMARY() != null, List.of(name)));
-            } else if (defaultValue != null || identity != Definition.Identity.NONE) {
+            } else if (defaultValue != null || identity != null) {
                 throw new SqlException(
                         SqlState.SYNTAX_ERROR, "multiple default values specified for column \"" + name + "\"");
             } else if (constraint.IDENTITY() != null) {
-                identity = constraint.ALWAYS() != null ? Definition.Identity.ALWAYS : Definition.Identity.BY_DEFAULT;
+                identity = buildIdentity(constraint);
             } else {
                 defaultValue = expressions.buildOperand(constraint.operand());
             }
         }
-        if (identity != Definition.Identity.NONE) {
+        if (identity != null) {
             notNullDeclarations.add(true);
         }
         if (notNullDeclarations.size() > 1) {
@@ -190,6 +196,20 @@ final class DefinitionBuilder {
                 identity);
     }
 
+    private static Definition.Identity buildIdentity(ColumnConstraintContext context) {
+        long start = 1;
+        long increment = 1;
+        for (SqlParser.SequenceOptionContext option : context.sequenceOption()) {
+            start = option.START() == null ? start : parseInteger(option.signedInteger());
+            increment = option.INCREMENT() == null ? increment : parseInteger(option.signedInteger());
+        }
+        return new Definition.Identity(context.ALWAYS() != null, start, increment);
+    }
+
+    private static long parseInteger(SqlParser.SignedIntegerContext context) {
+        return (Long) ValueFormats.parseText(context.getText(), SqlType.INT8, ZoneOffset.UTC);
+    }
+
     private Definition.Constraint buildConstraint(TableConstraintContext context) {
         String name = Tokens.findName(context.identifier());
         return context.CHECK() != null
@@ -197,7 +217,7 @@ final class DefinitionBuilder {
                 : new Definition.Key(name, context.PRIMARY() != null, Tokens.getNames(context.nameList()));
     }
 
-    /** Directions, INCLUDE, storage parameters and the predicate of an index that is not unique are dropped, because they affect no result. */
+    /** Directions, operator classes, INCLUDE, storage parameters and the predicate of an index that is not unique are dropped, because they affect no result. */
     private Definition buildCreateView(CreateViewContext create) {
         boolean materialized = create.MATERIALIZED() != null;
         Map<String, List<String>> options = Options.buildOptions(
@@ -224,7 +244,11 @@ final class DefinitionBuilder {
             throw SqlException.createUnsupported("index method \"" + method + "\"");
         }
         List<String> columnNames = new ArrayList<>();
-        for (SortItemContext item : context.sortItem()) {
+        for (SqlParser.IndexItemContext item : context.indexItem()) {
+            if (item.operatorClass != null
+                    && !item.operatorClass.getText().matches("(?i)(text|varchar|bpchar)_(pattern_)?ops")) {
+                throw SqlException.createUnsupported("operator class \"" + item.operatorClass.getText() + "\"");
+            }
             if (!(expressions.buildExpression(item.expression()) instanceof ExpressionNode.ColumnReference column)) {
                 throw SqlException.createUnsupported("an index on an expression");
             }
@@ -248,6 +272,13 @@ final class DefinitionBuilder {
             }
             case DropConstraintContext drop ->
                 new Definition.DropConstraint(Tokens.getName(drop.identifier()), drop.ifExists() != null);
+            case SqlParser.DropColumnContext drop ->
+                new Definition.DropColumn(Tokens.getName(drop.identifier()), drop.ifExists() != null);
+            case SqlParser.SetTypeContext set -> buildSetType(set);
+            case SqlParser.RestartIdentityContext restart ->
+                new Definition.RestartIdentity(
+                        Tokens.getName(restart.identifier()),
+                        restart.signedInteger() == null ? null : parseInteger(restart.signedInteger()));
             case SetDefaultContext set ->
                 new Definition.SetDefault(
                         Tokens.getName(set.identifier()), expressions.buildOptional(set.expression()));
@@ -257,6 +288,20 @@ final class DefinitionBuilder {
                 new Definition.Rename(Tokens.findName(rename.column), Tokens.getName(rename.newName));
             default -> throw Tokens.createSyntaxError("syntax error", context.getStart());
         };
+    }
+
+    private Definition.Alteration buildSetType(SqlParser.SetTypeContext context) {
+        String name = Tokens.getName(context.identifier());
+        SqlType type = TypeBuilder.buildType(context.typeName());
+        ExpressionNode value = expressions.buildOptional(context.expression());
+        ExpressionNode source =
+                value instanceof ExpressionNode.Cast cast && cast.type().equals(type) ? cast.operand() : value;
+        if (source != null
+                && !(source instanceof ExpressionNode.ColumnReference column
+                        && column.name().equals(name))) {
+            throw SqlException.createUnsupported("ALTER COLUMN ... TYPE with a USING expression that changes values");
+        }
+        return new Definition.SetType(name, type);
     }
 
     private static Definition.UserOptions buildUserOptions(List<UserOptionContext> options) {

@@ -48,9 +48,11 @@ final class SessionCommandBuilder {
             case SessionCommand.Discard _ ->
                 "DISCARD " + context.getStop().getText().toUpperCase(Locale.ROOT);
             default ->
-                context instanceof RefreshContext
-                        ? "REFRESH MATERIALIZED VIEW"
-                        : context.getStart().getText().toUpperCase(Locale.ROOT);
+                switch (context) {
+                    case RefreshContext _ -> "REFRESH MATERIALIZED VIEW";
+                    case SqlParser.SetConstraintsContext _ -> "SET CONSTRAINTS";
+                    default -> context.getStart().getText().toUpperCase(Locale.ROOT);
+                };
         };
         return new ParsedStatement(
                 Tokens.getSourceText(context.getStart(), context.getStop()),
@@ -105,8 +107,7 @@ final class SessionCommandBuilder {
     private static SessionCommand buildSet(SetContext context) {
         boolean local = context.local != null;
         if (context.ZONE() != null) {
-            return new SessionCommand.SetSetting(
-                    "timezone", context.optionValue() == null ? null : Options.getValue(context.optionValue()), local);
+            return new SessionCommand.SetSetting("timezone", getTimeZone(context.timeZone()), local);
         }
         if (context.NAMES() != null) {
             return new SessionCommand.SetSetting(
@@ -118,6 +119,15 @@ final class SessionCommandBuilder {
                 getSettingName(context.settingAssignment().qualifiedName()),
                 getSettingValue(context.settingAssignment()),
                 local);
+    }
+
+    /** An interval counts east of Greenwich, and the POSIX form that it becomes counts west. */
+    private static @Nullable String getTimeZone(SqlParser.TimeZoneContext context) {
+        if (context.INTERVAL() == null) {
+            return context.optionValue() == null ? null : Options.getValue(context.optionValue());
+        }
+        String offset = StringLiterals.decodeString(context.STRING().getSymbol());
+        return "<" + offset + ">" + (offset.startsWith("-") ? "+" : "-") + offset.replaceFirst("^[+-]", "");
     }
 
     static @Nullable String getSettingValue(SettingAssignmentContext context) {

@@ -14,12 +14,12 @@ final class UnsupportedSyntax {
     private static final int CONTEXT_TOKEN_COUNT = 3;
 
     private static final Pattern STATEMENT = Pattern.compile(
-            "(?:CALL|CHECKPOINT|CLUSTER|COMMENT|DECLARE|DO|FETCH|GRANT|IMPORT|LISTEN|LOAD|LOCK|MERGE|MOVE|NOTIFY|REASSIGN"
+            "(?:CALL|CHECKPOINT|CLUSTER|COMMENT ON (?:CONSTRAINT|DATABASE|EXTENSION|FUNCTION|SCHEMA|TYPE)|DECLARE|DO|FETCH|GRANT|IMPORT|LISTEN|LOAD|LOCK|MERGE|MOVE|NOTIFY|REASSIGN"
                     + "|REINDEX|REVOKE|SECURITY LABEL|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) PREPARED"
                     + "|SET (?:CONSTRAINTS|ROLE|SCHEMA|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT)|ALTER (?:INDEX|VIEW|MATERIALIZED VIEW)"
                     + "|(?:CREATE|ALTER|DROP) (?:OR REPLACE )?(?:AGGREGATE|CAST|COLLATION|DATABASE|DEFAULT PRIVILEGES|DOMAIN|EXTENSION"
                     + "|FUNCTION|GROUP|LANGUAGE|OPERATOR|OWNED|POLICY|PROCEDURE|PUBLICATION|RULE|SCHEMA|SEQUENCE|SERVER|STATISTICS"
-                    + "|SUBSCRIPTION|TABLESPACE|TRIGGER|TYPE|(?:GLOBAL|LOCAL|TEMP|TEMPORARY|UNLOGGED|FOREIGN|RECURSIVE) \\w+))\\b");
+                    + "|SUBSCRIPTION|TABLESPACE|TRIGGER|TYPE|(?:GLOBAL|LOCAL|TEMP|TEMPORARY|FOREIGN|RECURSIVE) \\w+))\\b");
 
     /** Each pattern is searched in the tokens around the failing one, which is preceded by {@code @}. */
     private static final List<Feature> FEATURES = List.of(
@@ -35,8 +35,7 @@ final class UnsupportedSyntax {
             new Feature("@?NOT @?(VALID|ENFORCED)", "a constraint that is not validated or not enforced"),
             new Feature("@NULLS (NOT )?DISTINCT", "NULLS [NOT] DISTINCT"),
             new Feature("ALWAYS AS @\\(", "a generated column"),
-            new Feature("IDENTITY @\\(", "a sequence option"),
-            new Feature("@RESTART IDENTITY", "RESTART IDENTITY"),
+            new Feature("@(MINVALUE|MAXVALUE|CYCLE|SEQUENCE NAME)", "this sequence option"),
             new Feature("OVERRIDING @USER", "OVERRIDING USER VALUE"),
             new Feature("@PARTITION (BY|OF)", "declarative partitioning"),
             new Feature("@INHERITS", "table inheritance"),
@@ -64,7 +63,6 @@ final class UnsupportedSyntax {
             new Feature(
                     "(INTERVAL( \\?)?|YEAR|DAY|HOUR|MINUTE) @(YEAR|MONTH|DAY|HOUR|MINUTE|SECOND|TO)\\b",
                     "an interval with a range of fields"),
-            new Feature("ZONE INTERVAL @", "a time zone that is given as an interval"),
             new Feature("AT @LOCAL", "AT LOCAL"),
             new Feature("\\d , @-", "a negative type modifier"),
             new Feature("CONFLICT \\( \\w+ @\\(", "an expression as a conflict target"),
@@ -74,7 +72,7 @@ final class UnsupportedSyntax {
             new Feature("@INTO", "SELECT INTO"));
 
     private static final Pattern ALTERATION = Pattern.compile(
-            "\\b(DROP|TYPE|OWNER|SCHEMA|ENABLE|DISABLE|ATTACH|DETACH|VALIDATE|REPLICA|STATISTICS|STORAGE|GENERATED|RENAME CONSTRAINT)\\b");
+            "\\b(IDENTITY|EXPRESSION|INCREMENT|START|OWNER|SCHEMA|ENABLE|DISABLE|ATTACH|DETACH|VALIDATE|REPLICA|STATISTICS|STORAGE|GENERATED|RENAME CONSTRAINT)\\b");
 
     private UnsupportedSyntax() {}
 
@@ -108,7 +106,7 @@ final class UnsupportedSyntax {
         }
         Matcher alteration = ALTERATION.matcher(context.replace("@", ""));
         if (start.startsWith("ALTER TABLE") && alteration.find()) {
-            return "ALTER TABLE ... " + alteration.group().replace("DROP", "DROP COLUMN");
+            return "ALTER TABLE ... " + alteration.group();
         }
         return null;
     }

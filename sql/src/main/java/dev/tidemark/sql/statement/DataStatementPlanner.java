@@ -1,7 +1,5 @@
 package dev.tidemark.sql.statement;
 
-import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
@@ -26,7 +24,6 @@ import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ExpressionNode;
-import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,8 +62,10 @@ final class DataStatementPlanner {
             case DataStatement.Update update -> new Action.Write(planWrite(binder.bindUpdate(update)));
             case DataStatement.Delete delete -> new Action.Write(planWrite(binder.bindDelete(delete)));
             case DataStatement.Truncate truncate ->
-                new Action.Truncate(
-                        truncate.tables().stream().map(this::planTruncate).toList());
+                new Action.Truncate(truncate.tables().stream()
+                        .map(binder::bindTruncate)
+                        .map(this::planWrite)
+                        .toList());
             case DataStatement.CopyIn copy -> planCopyIn(copy);
             case DataStatement.CopyOut copy -> {
                 BoundQuery query = binder.bindQuery(copy.query());
@@ -153,13 +152,6 @@ final class DataStatementPlanner {
         columns = write.returning();
         return new StatementPlan.Write(
                 createPlan(write.relation(), write.outputs()), write.tableId(), write.listReturningTypes());
-    }
-
-    private StatementPlan.Write planTruncate(QualifiedName name) {
-        if (RelationNames.findView(context.getCatalog(), name) != null) {
-            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
-        }
-        return planWrite(binder.bindDelete(new DataStatement.Delete(DataStatement.Target.of(name), List.of(), null)));
     }
 
     private Action planCopyIn(DataStatement.CopyIn copy) {

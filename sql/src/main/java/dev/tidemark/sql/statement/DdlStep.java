@@ -17,7 +17,7 @@ public interface DdlStep {
      * The outcome of a step.
      *
      * @param catalog the next version, or null if nothing changes, in which case the remaining steps are skipped
-     * @param write a write that is planned against the new catalog and commits with it. If the command tag is {@code SELECT}, its row count is reported.
+     * @param writes are planned against the new catalog and commit with it. If the command tag is {@code SELECT}, their row count is reported.
      */
-    record Result(@Nullable Catalog catalog, StatementPlan.@Nullable Write write, List<SqlError> notices) {}
+    record Result(@Nullable Catalog catalog, List<StatementPlan.Write> writes, List<SqlError> notices) {}
 }

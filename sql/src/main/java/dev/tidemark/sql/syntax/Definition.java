@@ -36,6 +36,9 @@ public sealed interface Definition extends StatementNode {
 
     record AlterTable(QualifiedName name, boolean ifExists, List<Alteration> alterations) implements Definition {}
 
+    /** TRUNCATE with RESTART IDENTITY, which replaces sequences. */
+    record TruncateAndRestart(List<QualifiedName> tables) implements Definition {}
+
     /** A statement that only an administrator may run. */
     sealed interface Administration extends Definition {}
 
@@ -75,11 +78,9 @@ public sealed interface Definition extends StatementNode {
         }
     }
 
-    /** Whether a column takes its values from a sequence. */
-    enum Identity {
-        NONE,
-        BY_DEFAULT,
-        ALWAYS
+    /** A column that takes its values from a sequence. It refuses explicit values if {@code generatedAlways}. */
+    record Identity(boolean generatedAlways, long start, long increment) {
+        public static final Identity SERIAL = new Identity(false, 1, 1);
     }
 
     record ColumnSpecification(
@@ -87,7 +88,7 @@ public sealed interface Definition extends StatementNode {
             SqlType type,
             boolean notNull,
             @Nullable ExpressionNode defaultValue,
-            Identity identity) {}
+            @Nullable Identity identity) {}
 
     /** One action of ALTER TABLE. */
     sealed interface Alteration {}
@@ -104,6 +105,13 @@ public sealed interface Definition extends StatementNode {
             implements Alteration {}
 
     record DropConstraint(String name, boolean ifExists) implements Alteration {}
+
+    record DropColumn(String name, boolean ifExists) implements Alteration {}
+
+    record SetType(String columnName, SqlType type) implements Alteration {}
+
+    /** A null {@code nextValue} stands for the column's start value. */
+    record RestartIdentity(String columnName, @Nullable Long nextValue) implements Alteration {}
 
     record SetDefault(String columnName, @Nullable ExpressionNode value) implements Alteration {}
 

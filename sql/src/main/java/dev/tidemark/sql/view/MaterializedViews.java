@@ -154,17 +154,8 @@ public final class MaterializedViews {
                                 copy.id(), fragment.createAccumulation(copy, rows.getFilter(), rows.outputs()))));
             }
         }
-        return new TableDefinition(
-                table.id(),
-                table.name(),
-                table.kind(),
-                table.columns(),
-                table.primaryKey(),
-                table.primaryKeyName(),
-                reconcileIndexes(table.id(), table.primaryKey(), declared, hidden),
-                table.uniqueConstraints(),
-                table.checks(),
-                List.copyOf(accumulations));
+        return table.withIndexes(reconcileIndexes(table.id(), table.primaryKey(), declared, hidden))
+                .withAccumulations(accumulations);
     }
 
     /** Returns {@code declared} and a hidden index for each required key that they lack, taken from {@code hidden} if possible. */

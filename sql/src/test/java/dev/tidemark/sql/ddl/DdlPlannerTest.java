@@ -34,7 +34,7 @@ class DdlPlannerTest {
         assertThat(steps.getFirst().catalog().getTable(keyTableId).kind()).isEqualTo(TableKind.UNIQUE_KEYS);
         assertThat(getTable(steps.getFirst().catalog(), "holds").uniqueConstraints())
                 .isEmpty();
-        assertThat(steps.getLast().write().tableId()).isEqualTo(keyTableId);
+        assertThat(steps.getLast().writes().getFirst().tableId()).isEqualTo(keyTableId);
         assertThat(fixture.applyDdl("DROP INDEX holds_reason_idx").getCatalog().tables())
                 .doesNotContainKey(keyTableId);
     }

@@ -140,6 +140,16 @@ class DriversTest {
                 .isEqualTo("400\n");
     }
 
+    /** Its loader runs TRUNCATE and COPY in one transaction block. */
+    @Test
+    void pgbenchInitializesItsTables() throws Exception {
+        runProgram("pgbench", "--initialize", url);
+        runProgram("pgbench", "--initialize", "--init-steps=g", url);
+        runProgram("pgbench", "--select-only", "--no-vacuum", "--transactions=20", url);
+        assertThat(runPsql(url, "COPY (SELECT count(*), count(DISTINCT aid) FROM pgbench_accounts) TO STDOUT"))
+                .isEqualTo("100000\t100000\n");
+    }
+
     @Test
     void psqlCopiesSpreadsheetExport(@TempDir Path directory) throws Exception {
         Path input = Files.writeString(directory.resolve("input.csv"), "\uFEFFname,weight\r\n\"a,\r\nb\",1.5\r\né,");

@@ -2,6 +2,7 @@ package dev.tidemark.systemtests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,6 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements whose meaning depends on what other sessions do at the same time: DDL under writes, upserts, and claiming jobs. */
 class ConcurrentStatementTest extends ThreeNodeFixture {
@@ -77,12 +80,45 @@ class ConcurrentStatementTest extends ThreeNodeFixture {
         }
     }
 
+    /** With the larger row count, the deletions and the insertions are staged. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 30_000})
+    void truncateInATransactionBlockDeletesTheRowsThatExistAtCommit(int rowCount) throws Exception {
+        String fill = "INSERT INTO reloaded SELECT n, '%s' FROM generate_series(1, " + rowCount + ") n";
+        String summary = "SELECT count(*), min(origin), max(origin) FROM reloaded";
+        try (Connection loader = cluster.connect(1);
+                Connection writer = cluster.connect(2)) {
+            Queries.executeAll(
+                    loader,
+                    "DROP TABLE IF EXISTS reloaded",
+                    "CREATE TABLE reloaded (id int PRIMARY KEY, origin text)",
+                    fill.formatted("old"),
+                    "BEGIN",
+                    "TRUNCATE reloaded",
+                    fill.formatted("new"));
+            Queries.executeAll(
+                    writer,
+                    "INSERT INTO reloaded VALUES (0, 'old')",
+                    "DELETE FROM reloaded WHERE id = 1",
+                    "UPDATE reloaded SET origin = 'other' WHERE id = 2");
+            assertThat(Queries.listRows(writer, summary))
+                    .containsExactly(List.of(String.valueOf(rowCount), "old", "other"));
+
+            Queries.executeAll(loader, "COMMIT");
+            assertThat(Queries.listRows(writer, summary))
+                    .containsExactly(List.of(String.valueOf(rowCount), "new", "new"));
+        }
+    }
+
     private void changeDefinitions(Connection connection) throws SQLException {
         for (int round = 0; round < 3; round++) {
             for (String text : List.of(
                     "DROP INDEX IF EXISTS by_code",
                     "ALTER TABLE pairs ADD COLUMN extra_# int NOT NULL DEFAULT #",
                     "CREATE INDEX plain_# ON pairs (code, extra_#)",
+                    "ALTER TABLE pairs ADD COLUMN unused smallint NOT NULL DEFAULT 1",
+                    "ALTER TABLE pairs ALTER COLUMN unused TYPE bigint",
+                    "ALTER TABLE pairs DROP COLUMN unused",
                     "ALTER TABLE pairs ADD CHECK (hits <= 1)",
                     "CREATE TABLE copy_# AS SELECT * FROM pairs",
                     "DROP INDEX plain_#",

@@ -13,7 +13,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ScriptedStatementTest extends ThreeNodeFixture {
 
     @ParameterizedTest(name = "{0}, simple queries: {1}")
-    @CsvSource({"definitions.sql, false", "queries.sql, false", "queries.sql, true", "index-paths.sql, false"})
+    @CsvSource({
+        "definitions.sql, false",
+        "queries.sql, false",
+        "queries.sql, true",
+        "index-paths.sql, false",
+        "migrations.sql, false"
+    })
     void agreesWithPostgres(String scriptName, boolean usesSimpleQueries) throws IOException, SQLException {
         SoftAssertions differences = new SoftAssertions();
         try (DatabasePair databases = new DatabasePair(cluster, usesSimpleQueries)) {

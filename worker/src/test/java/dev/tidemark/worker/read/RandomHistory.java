@@ -174,7 +174,7 @@ final class RandomHistory {
         } else if (choice < 9 && !indexes.isEmpty()) {
             indexes.remove(random.nextInt(indexes.size()));
         } else if (stages.isEmpty()) {
-            columns.add(new ColumnDefinition("added", SqlType.INT8, false, null, (long) nextId++, null, false, false));
+            columns.add(ColumnDefinition.of("added", SqlType.INT8).withMissingValue((long) nextId++));
         }
         log.appendEntry(TestSchema.createCatalogChange(getTable(ITEMS_ID), TestSchema.TOTALS));
     }

@@ -1,0 +1,119 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.PlanImporter;
+import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.view.LinearPlan;
+import dev.tidemark.sql.view.ViewFragment;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for changing a column without rewriting its stored values. */
+final class ColumnChanges {
+    private static final List<SqlType> INTEGER_TYPES = List.of(SqlType.INT2, SqlType.INT4, SqlType.INT8);
+    private static final List<Long> MAX_INTEGERS =
+            List.of((long) Short.MAX_VALUE, (long) Integer.MAX_VALUE, Long.MAX_VALUE);
+    private static final Set<TypeKind> STRING_KINDS = Set.of(TypeKind.TEXT, TypeKind.VARCHAR);
+
+    private ColumnChanges() {}
+
+    /** Returns {@code column} as an identity column of the new sequence {@code sequenceId}. */
+    static ColumnDefinition setIdentity(
+            ColumnDefinition column, int sequenceId, boolean generatedAlways, ColumnDefinition.Numbering numbering) {
+        if (!INTEGER_TYPES.contains(column.type())) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
+        }
+        if (numbering.increment() <= 0) {
+            throw numbering.increment() == 0
+                    ? new SqlException(SqlState.INVALID_PARAMETER_VALUE, "INCREMENT must not be zero")
+                    : SqlException.createUnsupported("a negative INCREMENT");
+        }
+        long maxValue = MAX_INTEGERS.get(INTEGER_TYPES.indexOf(column.type()));
+        if (numbering.firstValue() < 1 || numbering.firstValue() > maxValue) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the first value of column \"%s\" is %d, but must be between 1 and %d"
+                            .formatted(column.name(), numbering.firstValue(), maxValue));
+        }
+        return column.withIdentity(sequenceId, generatedAlways, numbering);
+    }
+
+    /** Returns the column at {@code position} with {@code type}, of which each of its values must be a value already. */
+    static ColumnDefinition widenType(TableDefinition table, int position, SqlType type) {
+        ColumnDefinition column = table.columns().get(position);
+        if (!isWidening(column.type(), type)) {
+            throw SqlException.createUnsupported("changing the type of a column from " + column.type() + " to " + type);
+        }
+        for (TableDefinition.CheckConstraint check : table.checks()) {
+            // Its arithmetic would keep the range of the old type.
+            if (INTEGER_TYPES.contains(type)
+                    && Expressions.collectColumns(check.predicate()).get(position)
+                    && LinearPlan.canFail(check.predicate())) {
+                throw SqlException.createUnsupported(
+                        "changing the type of an operand of constraint \"" + check.name() + "\"");
+            }
+        }
+        return column.withType(type)
+                .withDefault(
+                        column.defaultValue() == null
+                                ? null
+                                : Intrinsics.createRelabeling(column.defaultValue(), type));
+    }
+
+    private static boolean isWidening(SqlType source, SqlType target) {
+        if (INTEGER_TYPES.contains(source)) {
+            return INTEGER_TYPES.indexOf(target) >= INTEGER_TYPES.indexOf(source);
+        }
+        boolean isSameFamily = source.isArray() == target.isArray()
+                && (STRING_KINDS.containsAll(List.of(source.kind(), target.kind()))
+                        || (source.kind() == target.kind() && source.kind() != TypeKind.BPCHAR));
+        boolean isLonger =
+                source.precision() >= 0 && target.precision() >= source.precision() && target.scale() == source.scale();
+        return source.equals(target) || (isSameFamily && (target.precision() < 0 || isLonger));
+    }
+
+    /** Returns a view whose plan reads the column at {@code position} of the table {@code tableId}, or null. */
+    static @Nullable ViewDefinition findReader(Catalog catalog, int tableId, int position) {
+        return catalog.views().values().stream()
+                .filter(view -> Stream.concat(
+                                Stream.of(view.plan()),
+                                view.listFragments().stream().map(ViewFragment::rows))
+                        .anyMatch(plan -> readsColumn(plan, catalog, tableId, position)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static boolean readsColumn(Plan plan, Catalog catalog, int tableId, int position) {
+        Projection root = new PlanImporter(new PlanningContext(), catalog).importPlan(plan);
+        return Relations.containsNode(root.relation(), node -> {
+            if (!(node instanceof Relation.Scan scan)
+                    || scan.table().id() != tableId
+                    || position >= scan.columns().size()) {
+                return false;
+            }
+            int id = scan.columns().get(position).index();
+            return ColumnSets.collectIds(root.columns()).get(id)
+                    || Relations.containsNode(
+                            root.relation(),
+                            other -> other != scan
+                                    && Relations.collectOwnIds(other).get(id));
+        });
+    }
+}
