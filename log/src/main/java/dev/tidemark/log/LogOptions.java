@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import dev.tidemark.transport.NodeAddress;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one log replica.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param initialReplicas the members of a new cluster, and afterwards the addresses at which a restarted replica looks
  *     for its peers. A replica that is not a member waits until {@link ReplicatedLog#changeReplicas} adds it.
  * @param seeds further addresses at which it looks, for when the initial replicas have been replaced
+ * @param knownClusterId the id of the log that this node last followed; it replaces the one in a lost {@code replica.state}
  * @param segmentBytes the size of one preallocated file
  * @param snapshotIntervalSeconds the minimum time between snapshots, which are the points of truncation
  */
@@ -18,6 +20,7 @@ public record LogOptions(
         Path directory,
         List<NodeAddress> initialReplicas,
         List<NodeAddress> seeds,
+        @Nullable String knownClusterId,
         int segmentBytes,
         int snapshotIntervalSeconds) {
     private static final int DEFAULT_SEGMENT_BYTES = 32 << 20;
@@ -33,7 +36,17 @@ public record LogOptions(
                 snapshotIntervalSeconds);
     }
 
-    public LogOptions(Path directory, List<NodeAddress> initialReplicas, List<NodeAddress> seeds) {
-        this(directory, initialReplicas, seeds, DEFAULT_SEGMENT_BYTES, DEFAULT_SNAPSHOT_INTERVAL_SECONDS);
+    public LogOptions(
+            Path directory,
+            List<NodeAddress> initialReplicas,
+            List<NodeAddress> seeds,
+            @Nullable String knownClusterId) {
+        this(
+                directory,
+                initialReplicas,
+                seeds,
+                knownClusterId,
+                DEFAULT_SEGMENT_BYTES,
+                DEFAULT_SNAPSHOT_INTERVAL_SECONDS);
     }
 }

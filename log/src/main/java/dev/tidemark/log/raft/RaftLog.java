@@ -115,6 +115,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         } catch (IOException failure) {
             throw new UncheckedIOException("cannot open the log: " + failure.getMessage(), failure);
         }
+        // Without the id, an override of all replicas would found a new cluster, whose log the nodes then refuse.
+        if (options.knownClusterId() instanceof String clusterId
+                && store.getLastEntry().index() > 0) {
+            store.getStateFile()
+                    .updateState(state -> state.clusterId() == null ? state.withClusterId(clusterId) : state);
+        }
         RaftLog log = new RaftLog(options, transport, stateMachine, meters, store);
         log.registerEndpoints();
         log.registerGauges();

@@ -19,6 +19,10 @@ public record ReplicaState(
         return new ReplicaState(address, clusterId, newTerm, newVote, hasLostData);
     }
 
+    public ReplicaState withClusterId(String newClusterId) {
+        return new ReplicaState(address, newClusterId, term, vote, hasLostData);
+    }
+
     public ReplicaState withLostData(boolean newHasLostData) {
         return new ReplicaState(address, clusterId, term, vote, newHasLostData);
     }

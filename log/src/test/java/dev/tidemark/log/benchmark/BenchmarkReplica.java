@@ -57,7 +57,7 @@ final class BenchmarkReplica implements LogStateMachine {
     static void main(String[] arguments) throws Exception {
         List<NodeAddress> addresses = LogBenchmark.listReplicas(Integer.parseInt(arguments[1]));
         BenchmarkReplica replica = new BenchmarkReplica(
-                new LogOptions(Path.of(arguments[0]), addresses, List.of()),
+                new LogOptions(Path.of(arguments[0]), addresses, List.of(), null),
                 NettyTransport.start(addresses.get(Integer.parseInt(arguments[2]))));
         ProcessHandle parent = ProcessHandle.current().parent().orElseThrow();
         while (parent.isAlive() && System.in.available() == 0) {

@@ -123,7 +123,7 @@ final class LogCluster implements AutoCloseable {
     Replica startReplica(NodeAddress address) {
         Transport transport = network.startNode(address);
         RecordingStateMachine stateMachine = new RecordingStateMachine();
-        LogOptions options = new LogOptions(getDirectory(address), addresses, List.of(), SEGMENT_BYTES, 1);
+        LogOptions options = new LogOptions(getDirectory(address), addresses, List.of(), null, SEGMENT_BYTES, 1);
         RaftLog log = RaftLog.open(options, transport, stateMachine, new SimpleMeterRegistry());
         replicas.put(address, new Replica(address, transport, log, stateMachine));
         return getReplica(address);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.log.AppendResult;
+import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.LogStatus;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,7 +172,7 @@ class RejoinGateTest {
     }
 
     private static Scenario prepareScenario(LogCluster cluster, DiskFault fault) throws IOException {
-        cluster.commitEntries(10, 100);
+        commitUpTo(cluster, cluster.getAddresses(), 10);
         NodeAddress holder = cluster.awaitConvergence().address();
         NodeAddress damaged = cluster.listOthers(holder).getFirst();
         NodeAddress lagging = cluster.listOthers(holder).getLast();
@@ -179,9 +182,7 @@ class RejoinGateTest {
         cluster.awaitConvergence();
 
         cluster.getNetwork().isolateNode(lagging);
-        for (int index = 0; index < 10; index++) {
-            cluster.commitEntries(10, 100);
-        }
+        commitUpTo(cluster, List.of(holder, damaged), 110);
         List<Long> acknowledged = cluster.getReplica(holder).stateMachine().getTimestamps();
         cluster.killReplica(holder);
         cluster.killReplica(damaged);
@@ -194,6 +195,32 @@ class RejoinGateTest {
         cluster.startReplica(damaged);
         assertThat(acknowledged).hasSize(110);
         return new Scenario(holder, damaged, lagging, acknowledged);
+    }
+
+    /** Appends until all of {@code addresses} have applied {@code entryCount} entries, whichever of them leads meanwhile. */
+    private static void commitUpTo(LogCluster cluster, List<NodeAddress> addresses, int entryCount) {
+        List<LogCluster.Replica> replicas =
+                addresses.stream().map(cluster::getReplica).toList();
+        for (int count = 1; count <= entryCount; count++) {
+            int expectedCount = count;
+            LogCluster.waitUntil("entry " + count, () -> {
+                replicas.forEach(replica -> appendIfLeading(replica, expectedCount));
+                return replicas.stream()
+                        .allMatch(replica ->
+                                replica.stateMachine().getTimestamps().size() >= expectedCount);
+            });
+        }
+    }
+
+    /** Of several entries with the same predecessor at most one is accepted, so a repeated call cannot exceed {@code entryCount}. */
+    private static void appendIfLeading(LogCluster.Replica replica, int entryCount) {
+        LogEntry entry = replica.createNextEntry(100);
+        if (replica.stateMachine().getLeadingTerm() > 0
+                && replica.stateMachine().getTimestamps().size() < entryCount) {
+            replica.appendEntry(entry)
+                    .completeOnTimeout(new AppendResult.Indeterminate(), 1, TimeUnit.SECONDS)
+                    .join();
+        }
     }
 
     private static void damageSegments(Path replicaDirectory, DiskFault fault) throws IOException {

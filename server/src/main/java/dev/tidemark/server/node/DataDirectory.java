@@ -64,20 +64,26 @@ final class DataDirectory implements AutoCloseable {
             return;
         }
         try {
-            Path file = getLogIdFile();
-            String stored = readVerified(file);
+            String stored = findLogId();
             if (stored == null) {
-                AtomicFiles.write(file, appendChecksum(logId + "\n"));
-            } else if (!stored.strip().equals(logId)) {
+                AtomicFiles.write(getLogIdFile(), appendChecksum(logId + "\n"));
+            } else if (!stored.equals(logId)) {
                 throw new OperatorException(
                         "setting 'data-dir' = '%s' holds data from the log %s, but the log replicas have founded the new log"
                                 + " %s; restore their disks, or empty this directory",
-                        path, stored.strip(), logId);
+                        path, stored, logId);
             }
             checkedLogId = logId;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    /** Returns the id that {@link #checkLogId} recorded, or null. */
+    @Nullable
+    String findLogId() throws IOException {
+        String stored = readVerified(getLogIdFile());
+        return stored == null ? null : stored.strip();
     }
 
     @Override
@@ -125,7 +131,7 @@ final class DataDirectory implements AutoCloseable {
                             + " copy its data from the cluster",
                     path);
         }
-        if (hasWorkerData && readVerified(getLogIdFile()) == null) {
+        if (hasWorkerData && findLogId() == null) {
             Path target = Files.createTempDirectory(path, "worker-unidentified-");
             Files.move(getWorkerDirectory(), target, StandardCopyOption.ATOMIC_MOVE);
             LOGGER.warn(

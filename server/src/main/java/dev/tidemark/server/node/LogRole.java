@@ -14,7 +14,7 @@ import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.nio.file.Path;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -29,10 +29,18 @@ final class LogRole implements ControlledLog, AutoCloseable {
     private final ScheduledExecutorService controllerThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller").daemon().factory());
 
-    LogRole(NodeConfig config, Path directory, Transport transport, MeterRegistry registry) {
+    LogRole(NodeConfig config, DataDirectory directory, Transport transport, MeterRegistry registry)
+            throws IOException {
         sequencer = new SequencerService(transport, registry);
         log = RaftLog.open(
-                new LogOptions(directory, config.initialLogReplicas(), config.seeds()), transport, sequencer, registry);
+                new LogOptions(
+                        directory.getLogDirectory(),
+                        config.initialLogReplicas(),
+                        config.seeds(),
+                        directory.findLogId()),
+                transport,
+                sequencer,
+                registry);
         log.awaitClusterId().whenComplete((clusterId, failure) -> {
             if (failure != null) {
                 FailStop.halt("setting 'data-dir' holds another cluster's log; use an empty directory", failure);

@@ -71,9 +71,7 @@ final class Node implements AutoCloseable {
             return transport;
         });
         controller = new ControllerLink(config, transport);
-        log = config.hasRole(Role.LOG)
-                ? register(new LogRole(config, directory.getLogDirectory(), transport, registry))
-                : null;
+        log = config.hasRole(Role.LOG) ? register(new LogRole(config, directory, transport, registry)) : null;
         worker = config.hasRole(Role.WORKER) ? register(openWorker(transport, processorCount)) : null;
         coordinator = config.hasRole(Role.GATEWAY)
                 ? register(new ClusterCoordinator(config.id(), transport, controller.getLeaderClient(), registry))

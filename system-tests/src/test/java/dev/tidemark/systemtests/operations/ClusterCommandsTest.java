@@ -13,6 +13,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,30 @@ class ClusterCommandsTest {
                     .extracting(NodeSummary::pid)
                     .doesNotContainNull()
                     .doesNotContainAnyElementsOf(pids);
+            load.stopAndVerify();
+        }
+    }
+
+    @Test
+    void forceRejoinRecoversTheLogAfterEveryReplicaLostItsStateFile() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3)) {
+            CounterLoad load = new CounterLoad(cluster, 1);
+            load.stopAndVerify();
+            cluster.killNodes(1, 2, 3);
+            for (LocalNode node : cluster.getLocalCluster().getNodes()) {
+                Files.delete(node.getDataDirectory().resolve("log/replica.state"));
+                cluster.launchNode(node.id());
+            }
+            TestCluster.waitUntil(
+                    "all replicas wait for an operator",
+                    () -> cluster.describeNodes().stream()
+                            .allMatch(node -> node.detail().contains("override the rejoin gate")));
+
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                cluster.runClusterCommand("force-rejoin", "--accept-data-loss", nodeId)
+                        .getSuccessfulOutput();
+            }
+            cluster.startStoppedNodes();
             load.stopAndVerify();
         }
     }
