@@ -86,7 +86,11 @@ final class StatementRunner {
                         .prefetch(Lists.transform(
                                 statements, statement -> statement.parts().getFirst()));
             }
-            Statement statement = queued.parts().getFirst();
+            // A TRUNCATE has one part for each table, and no result but its tag.
+            for (Statement part : queued.parts().subList(0, queued.parts().size() - 1)) {
+                getTransaction().buffer(part, 0).rows().close();
+            }
+            Statement statement = queued.parts().getLast();
             queued.receiver()
                     .receiveResult(
                             queued.kind() == StatementKind.QUERY

@@ -111,8 +111,8 @@ class StatementParserTest {
             CREATE TEMP TABLE t (a int)                              | TEMP TABLE
             CREATE UNIQUE INDEX ON t (a) WHERE a > 0                 | unique partial
             CREATE INDEX ON t (lower(a))                             | expression
-            ALTER TABLE t DROP COLUMN a                              | DROP COLUMN
-            ALTER TABLE t ALTER a TYPE text                          | TYPE
+            ALTER TABLE t ALTER a DROP IDENTITY                      | IDENTITY
+            ALTER TABLE t ALTER a TYPE text USING a + 1              | USING
             CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ $$      | FUNCTION
             MERGE INTO t USING u ON true WHEN MATCHED THEN DELETE    | MERGE
             SELECT interval '1-2' year to month                      | range of fields

@@ -47,7 +47,8 @@ SELECT t.id, v.id FROM trucks t, visits v
 BEGIN; TRUNCATE trucks, visits; INSERT INTO trucks (id) VALUES (100); ROLLBACK
 TABLE visits
 BEGIN; TRUNCATE trucks, visits; INSERT INTO trucks (id, type) VALUES (100, 'new'); COMMIT
-SELECT * FROM trucks LEFT JOIN visits USING (id)
+TABLE trucks
+TABLE visits
 SET TIME ZONE INTERVAL '+02:30' HOUR TO MINUTE
 SELECT timestamptz '2027-01-01 00:00+00'::text
 SET TIME ZONE INTERVAL '-08:00' HOUR TO MINUTE
