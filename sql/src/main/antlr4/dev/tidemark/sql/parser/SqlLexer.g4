@@ -28,8 +28,8 @@ LOCAL: 'local'; LOCALTIME: 'localtime'; LOCALTIMESTAMP: 'localtimestamp'; LOCKED
 MATERIALIZED: 'materialized'; MAXVALUE: 'maxvalue'; MINUTE: 'minute'; MINVALUE: 'minvalue'; MONTH: 'month';
 NAMES: 'names'; NATURAL: 'natural'; NEXT: 'next'; NO: 'no'; NOT: 'not'; NOTHING: 'nothing'; NOTNULL: 'notnull';
 NOWAIT: 'nowait'; NULL: 'null'; NULLS: 'nulls'; OF: 'of'; OFFSET: 'offset'; ON: 'on'; ONLY: 'only';
-OPERATOR: 'operator'; OR: 'or'; ORDER: 'order'; ORDINALITY: 'ordinality'; OUTER: 'outer'; OVERLAPS: 'overlaps';
-OVERRIDING: 'overriding'; PASSWORD: 'password'; POSITION: 'position'; PRECISION: 'precision'; PREPARE: 'prepare';
+OPERATOR: 'operator'; OR: 'or'; ORDER: 'order'; ORDINALITY: 'ordinality'; OUTER: 'outer'; OVER: 'over'; OVERLAPS: 'overlaps';
+OVERRIDING: 'overriding'; PARTITION: 'partition'; PASSWORD: 'password'; POSITION: 'position'; PRECISION: 'precision'; PREPARE: 'prepare';
 PRIMARY: 'primary'; PROGRAM: 'program'; QUOTE: 'quote'; READ: 'read'; REFERENCES: 'references'; REFRESH: 'refresh';
 RELEASE: 'release'; RENAME: 'rename'; REPEATABLE: 'repeatable'; REPLACE: 'replace'; RESET: 'reset'; RESTART: 'restart';
 RESTRICT: 'restrict'; RETURNING: 'returning'; RIGHT: 'right'; ROLE: 'role'; ROLLBACK: 'rollback'; ROW: 'row';

@@ -189,7 +189,8 @@ operand
     | TRIM '(' (BOTH | LEADING | TRAILING)? operands=expressionList? (FROM source=expressionList)? ')'  # trim
     | name=(CURRENT_DATE | CURRENT_TIMESTAMP | LOCALTIMESTAMP | LOCALTIME | CURRENT_USER | SESSION_USER | USER
         | CURRENT_ROLE | CURRENT_CATALOG | CURRENT_SCHEMA) ('(' INTEGER? ')')?        # contextValue
-    | functionName '(' (star='*' | (ALL | DISTINCT)? expressionList orderBy?)? ')' (FILTER '(' where ')')?  # call
+    | functionName '(' (star='*' | (ALL | DISTINCT)? expressionList orderBy?)? ')' (FILTER '(' where ')')?
+        (OVER '(' window ')')?                                                        # call
     | qualifiedName                                                                   # column
     | operand '[' expression ']'                                                      # subscript
     | operand '::' typeName                                                           # postfixCast
@@ -203,6 +204,7 @@ operand
     | left=operand (operator=OPERATOR_SYMBOL | OPERATOR '(' (identifier '.')? operator=. ')') right=operand  # binary
     ;
 expressionList: expression (',' expression)*;
+window: (PARTITION BY expressionList)? orderBy?;
 intervalUnit: YEAR | MONTH | DAY | HOUR | MINUTE | SECOND;
 
 typeName: simpleType (array=ARRAY | array='[' INTEGER? ']')?;
@@ -230,7 +232,7 @@ unreservedKeyword
     | ENCRYPTED | ESCAPE | EXECUTE | EXPLAIN | FILTER | FIRST | GENERATED | HEADER | HOUR | IDENTITY | IF
     | IMMEDIATE | INCLUDE | INCREMENT | INDEX | INSERT | INTERVAL | ISOLATION | KEY | LAST | LEVEL | LOCAL | LOCKED
     | LOGIN | MATERIALIZED | MAXVALUE | MINUTE | MINVALUE | MONTH | NAMES | NEXT | NO | NOTHING | NOWAIT | NULLS
-    | ORDINALITY | OVERRIDING | PASSWORD | PRECISION | PREPARE | PROGRAM | QUOTE | READ | REFRESH | RELEASE | RENAME
+    | ORDINALITY | OVER | OVERRIDING | PARTITION | PASSWORD | PRECISION | PREPARE | PROGRAM | QUOTE | READ | REFRESH | RELEASE | RENAME
     | REPEATABLE | REPLACE | RESET | RESTART | RESTRICT | ROLE | ROLLBACK | ROWS | SAVEPOINT | SECOND | SERIALIZABLE
     | SESSION | SET | SHARE | SHOW | SKIP_ | START | STDIN | STDOUT | SUBSCRIBE | SUPERUSER | SYSTEM | TIME
     | TIMESTAMP | TRANSACTION | TRUNCATE | TYPE | UNCOMMITTED | UNKNOWN | UNLISTEN | UNLOGGED | UP | UPDATE | VACUUM

@@ -128,12 +128,7 @@ final class CallBinder {
         List<Expression> arguments = inputBinder.bindAll(call.arguments());
         ResolvedCall resolved =
                 context.getFunctions().resolveAggregate(call.name().name(), arguments);
-        List<AggregateCall.Ordering> order = call.order().stream()
-                .map(item -> new AggregateCall.Ordering(
-                        context.resolveUnknown(inputBinder.bind(item.expression())),
-                        item.descending(),
-                        item.nullsFirst()))
-                .toList();
+        List<AggregateCall.Ordering> order = inputBinder.bindOrder(call.order());
         if (call.distinct() && !arguments.containsAll(Relations.getSortKeys(order))) {
             throw new SqlException(
                     SqlState.INVALID_COLUMN_REFERENCE,

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.expression.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,22 @@ import org.jspecify.annotations.Nullable;
  * @param name the name in error messages
  * @param deferred null if subqueries are not allowed
  * @param rowIdentity the columns that tell rows apart for volatile calls: none if there is one row, and null if a row number must do
+ * @param windows null if window functions are not allowed
  */
 record Clause(
         String name,
         @Nullable DeferredColumns deferred,
         boolean allowsSetFunctions,
-        @Nullable List<Expression> rowIdentity) {
+        @Nullable List<Expression> rowIdentity,
+        @Nullable Windows windows) {
+    Clause(
+            String name,
+            @Nullable DeferredColumns deferred,
+            boolean allowsSetFunctions,
+            @Nullable List<Expression> rowIdentity) {
+        this(name, deferred, allowsSetFunctions, rowIdentity, null);
+    }
+
     /** Returns a clause that allows subqueries, but no set-returning functions. */
     static Clause createRowClause(String name, DeferredColumns deferred) {
         return new Clause(name, deferred, false, null);
@@ -24,6 +35,14 @@ record Clause(
 
     static Clause createScalarClause(String name) {
         return new Clause(name, null, false, List.of());
+    }
+
+    Windows requireWindows() {
+        if (windows == null) {
+            throw new SqlException(
+                    SqlState.WINDOWING_ERROR, "window functions are not allowed in this position of " + name);
+        }
+        return windows;
     }
 
     DeferredColumns requireDeferred() {

@@ -26,6 +26,7 @@ final class ColumnNames {
         return switch (node) {
             case ExpressionNode.ColumnReference column -> column.name();
             case ExpressionNode.Call call -> call.name().name();
+            case ExpressionNode.WindowCall window -> findOwnName(window.call());
             case ExpressionNode.Cast cast -> findOwnName(cast.operand());
             case ExpressionNode.Case choice -> findOwnName(choice.otherwise());
             case ExpressionNode.Subscript subscript -> findOwnName(subscript.container());

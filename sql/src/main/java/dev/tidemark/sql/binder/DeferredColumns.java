@@ -97,6 +97,13 @@ final class DeferredColumns {
                         expression, node -> node instanceof Column column && producersById.containsKey(column.index()));
     }
 
+    /** Returns the ids of all columns that the operators which are not attached yet read or define. */
+    BitSet collectPendingIds() {
+        BitSet ids = new BitSet();
+        producersById.values().forEach(producer -> ids.or(Relations.collectAllIds(producer.relation())));
+        return ids;
+    }
+
     /** Applies {@code mapper} to the expressions that produce {@code column}, if it is deferred. */
     void rewriteProducer(Column column, UnaryOperator<Expression> mapper) {
         Producer producer = producersById.get(column.index());

@@ -13,7 +13,9 @@ import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QueryNode;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +137,10 @@ final class ExpressionBinder {
             case ExpressionNode.Case choice -> bindCase(choice);
             case ExpressionNode.Call call ->
                 locateError(call.name().position(), () -> new CallBinder(this).bindCall(call));
+            case ExpressionNode.WindowCall window ->
+                locateError(
+                        window.call().name().position(),
+                        () -> clause.requireWindows().bindCall(window, this));
             case ExpressionNode.Literal _,
                     ExpressionNode.ParameterReference _,
                     ExpressionNode.ColumnReference _,
@@ -144,6 +150,14 @@ final class ExpressionBinder {
 
     List<Expression> bindAll(List<ExpressionNode> nodes) {
         return nodes.stream().map(this::bind).toList();
+    }
+
+    /** Binds the ORDER BY of an aggregate or a window, whose keys are plain expressions. */
+    List<AggregateCall.Ordering> bindOrder(List<QueryNode.SortItem> items) {
+        return items.stream()
+                .map(item -> new AggregateCall.Ordering(
+                        context.resolveUnknown(bind(item.expression())), item.descending(), item.nullsFirst()))
+                .toList();
     }
 
     Expression bindCondition(ExpressionNode node, String construct) {

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 
-/** Binds one SELECT. Its clauses apply in the order FROM, WHERE, GROUP BY, HAVING, set-returning functions, DISTINCT and LIMIT. */
+/** Binds one SELECT. Its clauses apply in the order FROM, WHERE, GROUP BY, HAVING, window functions, set-returning functions, DISTINCT and LIMIT. */
 final class SelectBinder {
     private final BindContext context;
     private final QueryNode.Select select;
@@ -28,6 +28,7 @@ final class SelectBinder {
     private final Scope scope;
     private final Scope groupedScope;
     private final Grouping grouping;
+    private final Windows windows;
     private Relation relation;
     private List<Expression> outputs = List.of();
     private List<Expression> distinctKeys = List.of();
@@ -40,6 +41,7 @@ final class SelectBinder {
         source = new FromBinder(context, outer).bindFromList(select.from());
         scope = outer.createChild(source.fields());
         grouping = new Grouping(context, deferred, source);
+        windows = new Windows(context, deferred);
         groupedScope = outer.createGroupedChild(source.fields(), grouping);
         relation = source.relation();
     }
@@ -50,7 +52,7 @@ final class SelectBinder {
             throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
         }
         ExpressionBinder binder =
-                new ExpressionBinder(context, groupedScope, new Clause("a select list", deferred, true, null));
+                new ExpressionBinder(context, groupedScope, new Clause("a select list", deferred, true, null, windows));
         SelectList list = SelectList.bindItems(select.items(), binder);
         if (select.where() != null) {
             relation = deferred.applyFilter(
@@ -72,6 +74,8 @@ final class SelectBinder {
         } else if (order.isEmpty() && !select.distinct() && distinctKeys.isEmpty()) {
             order = source.order();
         }
+        relation = windows.attachWindows(
+                relation, Relations.concat(outputs, Relations.concat(Relations.getSortKeys(order), distinctKeys)));
         relation = deferred.attachColumns(deferred.attachSetFunctions(relation), Relations.getSortKeys(order));
         if (select.distinct()) {
             applyDistinct();
@@ -92,7 +96,9 @@ final class SelectBinder {
                 SelectList.checkColumnCount(keys.size());
             }
         }
+        windows.checkNotReadBy(keys, "GROUP BY");
         grouping.setInput(relation, keys);
+        windows.mapOperands(grouping::rewrite);
         outputs = Relations.mapAll(outputs, grouping::rewrite);
         order = Relations.mapOrder(order, grouping::rewrite);
         distinctKeys = Relations.mapAll(distinctKeys, grouping::rewrite);

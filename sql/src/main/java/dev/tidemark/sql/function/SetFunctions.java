@@ -102,9 +102,11 @@ public final class SetFunctions {
     /** Returns the function for {@link ResolvedCall#function}. */
     public static SetFunction getFunction(String identifier) {
         if (!identifier.contains(ZIP_SEPARATOR)) {
-            return identifier.equals(KeyConflicts.FUNCTION)
-                    ? KeyConflicts::skipConflicts
-                    : OVERLOADS.getImplementation(identifier);
+            return switch (identifier) {
+                case KeyConflicts.FUNCTION -> KeyConflicts::skipConflicts;
+                case WindowFunctions.FUNCTION -> WindowFunctions::expandPartition;
+                default -> OVERLOADS.getImplementation(identifier);
+            };
         }
         List<String> identifiers = Splitter.on(ZIP_SEPARATOR).splitToList(identifier);
         List<Row> paddings = identifiers.stream()

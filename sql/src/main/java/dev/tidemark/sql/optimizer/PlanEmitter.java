@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.WindowFunctions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.PlanningContext;
@@ -164,7 +165,13 @@ final class PlanEmitter {
                 resolveAll(input, flatMap.arguments()),
                 flatMap.withOrdinality(),
                 Relations.concat(inputTypes, getTypes(flatMap.columns())));
-        return input.appendColumns(plan, inputTypes.size(), flatMap.columns());
+        Emitted expanded = input.appendColumns(plan, inputTypes.size(), flatMap.columns());
+        if (!flatMap.function().equals(WindowFunctions.FUNCTION)) {
+            return expanded;
+        }
+        // Each row would otherwise carry its whole partition.
+        List<Column> columns = findNeededOutputs(flatMap, neededIds);
+        return Emitted.of(project(expanded, columns), columns);
     }
 
     private Emitted emitJoin(Relation.Join join, BitSet neededIds) {

@@ -209,14 +209,7 @@ final class ExpressionBuilder {
                 yield elements.size() == 1 ? elements.getFirst() : new ExpressionNode.RowConstructor(elements);
             }
             case RowContext row -> new ExpressionNode.RowConstructor(buildList(row.expressionList()));
-            case CallContext call ->
-                new ExpressionNode.Call(
-                        Tokens.getFunctionName(call.functionName()),
-                        buildList(call.expressionList()),
-                        call.star != null,
-                        call.DISTINCT() != null,
-                        queries.buildOrder(call.orderBy()),
-                        buildOptional(call.where()));
+            case CallContext call -> buildCall(call);
             case PostfixCastContext cast ->
                 new ExpressionNode.Cast(buildOperand(cast.operand()), TypeBuilder.buildType(cast.typeName()));
             case CastContext cast ->
@@ -368,6 +361,21 @@ final class ExpressionBuilder {
                 yield new ExpressionNode.ParameterReference(number - 1);
             }
         };
+    }
+
+    private ExpressionNode buildCall(CallContext context) {
+        ExpressionNode.Call call = new ExpressionNode.Call(
+                Tokens.getFunctionName(context.functionName()),
+                buildList(context.expressionList()),
+                context.star != null,
+                context.DISTINCT() != null,
+                queries.buildOrder(context.orderBy()),
+                buildOptional(context.where()));
+        SqlParser.WindowContext window = context.window();
+        return window == null
+                ? call
+                : new ExpressionNode.WindowCall(
+                        call, buildList(window.expressionList()), queries.buildOrder(window.orderBy()));
     }
 
     private static ExpressionNode buildColumn(QualifiedNameContext context) {

@@ -23,7 +23,8 @@ final class UnsupportedSyntax {
 
     /** Each pattern is searched in the tokens around the failing one, which is preceded by {@code @}. */
     private static final List<Feature> FEATURES = List.of(
-            new Feature("\\bOVER @|@(OVER|WINDOW)\\b", "a window function"),
+            new Feature("\\) OVER (\\( )?@(?!ROWS|RANGE|GROUPS)\\w|@WINDOW\\b", "a named window"),
+            new Feature("@(ROWS|RANGE|GROUPS) (BETWEEN|UNBOUNDED|CURRENT|\\S+ PRECEDING)", "a window frame"),
             new Feature("WITHIN @?GROUP", "WITHIN GROUP"),
             new Feature("WITH RECURSIVE @", "WITH RECURSIVE"),
             new Feature("(AS|MATERIALIZED) @?\\( @?(INSERT|UPDATE|DELETE|MERGE)", "a data-modifying statement in WITH"),

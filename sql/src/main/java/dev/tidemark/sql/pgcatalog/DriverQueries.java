@@ -20,10 +20,7 @@ public final class DriverQueries {
             ORDER BY depth DESC""";
     private static final String EXPAND = "information_schema._pg_expandarray";
     private static final List<Rewrite> REWRITES = List.of(
-            // pgJDBC: getColumns, getPrimaryKeys, getIndexInfo and getBestRowIdentifier.
-            new Rewrite(
-                    "SELECT \\* FROM \\(SELECT (current_database\\(\\) AS current_database, )?n.nspname,c.relname,a.attname,",
-                    Map.of("row_number() OVER (PARTITION BY a.attrelid ORDER BY a.attnum)", "a.attnum::int8")),
+            // pgJDBC: getPrimaryKeys, getIndexInfo and getBestRowIdentifier.
             new Rewrite(
                     "SELECT\\s+result.TABLE_CAT\\b",
                     Map.of(

@@ -84,4 +84,8 @@ public sealed interface ExpressionNode {
                     null);
         }
     }
+
+    /** {@code call OVER (PARTITION BY partitionKeys ORDER BY order)}. */
+    record WindowCall(Call call, List<ExpressionNode> partitionKeys, List<QueryNode.SortItem> order)
+            implements ExpressionNode {}
 }

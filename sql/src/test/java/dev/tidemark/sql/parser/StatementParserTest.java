@@ -90,8 +90,8 @@ class StatementParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            SELECT rank() OVER (ORDER BY a) FROM t                   | window function
-            SELECT sum(a) OVER w FROM t                              | window function
+            SELECT sum(a) OVER (ORDER BY a ROWS 1 PRECEDING) FROM t  | window frame
+            SELECT sum(a) OVER w FROM t                              | named window
             WITH RECURSIVE r AS (SELECT 1) TABLE r                   | WITH RECURSIVE
             WITH d AS (DELETE FROM t RETURNING a) TABLE d            | data-modifying
             SELECT a FROM t GROUP BY GROUPING SETS ((a), ())         | GROUPING SETS

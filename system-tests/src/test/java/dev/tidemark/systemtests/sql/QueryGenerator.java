@@ -3,6 +3,7 @@ package dev.tidemark.systemtests.sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,8 +101,38 @@ final class QueryGenerator {
                 yield "SELECT DISTINCT ON (2) %s FROM %s ORDER BY 2, 1 DESC, 3, 4"
                         .formatted(generateSelectList(source.scope(), 0), source.text());
             }
+            case 7 -> generateWindowSelect(outer, depth - 1);
             default -> generateSelect(outer, depth);
         };
+    }
+
+    /** Only functions that give peers the same value occur, so the result does not depend on how ties are ordered. */
+    private String generateWindowSelect(Scope outer, int depth) {
+        Source source = generateFrom(outer, depth);
+        Scope own = source.scope();
+        Supplier<String> call = () -> "(%s OVER (%s %s))::bigint"
+                .formatted(
+                        choose(
+                                        "rank()",
+                                        "dense_rank()",
+                                        "count(*)",
+                                        "count(#)",
+                                        "sum(#)",
+                                        "max(#)",
+                                        "min(#) FILTER (WHERE # > 2)")
+                                .replace("#", generateInteger(own.plus(outer), 0)),
+                        isChosen(70) ? "PARTITION BY " + chooseFrom(own.integers()) : "",
+                        isChosen(70)
+                                ? "ORDER BY " + chooseFrom(own.integers()) + choose("", " DESC", " NULLS FIRST")
+                                : "");
+        return "SELECT %s AS id, %s AS x, %s AS y, %s::text AS s FROM %s%s"
+                .formatted(
+                        generateInteger(own, depth),
+                        call.get(),
+                        isChosen(50) ? call.get() : generateInteger(own, 0),
+                        generateText(own),
+                        source.text(),
+                        generateWhere(own, outer, depth));
     }
 
     String generateTotalOrder() {

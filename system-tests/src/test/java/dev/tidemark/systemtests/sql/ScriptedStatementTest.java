@@ -18,7 +18,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "queries.sql, false",
         "queries.sql, true",
         "index-paths.sql, false",
-        "migrations.sql, false"
+        "migrations.sql, false",
+        "windows.sql, false"
     })
     void agreesWithPostgres(String scriptName, boolean usesSimpleQueries) throws IOException, SQLException {
         SoftAssertions differences = new SoftAssertions();

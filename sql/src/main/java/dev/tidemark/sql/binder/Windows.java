@@ -1,0 +1,243 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.CastContext;
+import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.function.ResolvedCall;
+import dev.tidemark.sql.function.WindowFunctions;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * The window function calls of one SELECT. A window needs no operator of its own: {@code array_agg} collects each partition
+ * in order, and {@link WindowFunctions} expands it again with the results. The columns keep their ids across both.
+ */
+final class Windows {
+    /** Equal values of these kinds are identical, unlike {@code 1.0} and {@code 1.00}. */
+    private static final Set<TypeKind> EXACT_KINDS = Set.of(
+            TypeKind.BOOLEAN,
+            TypeKind.INT2,
+            TypeKind.INT4,
+            TypeKind.INT8,
+            TypeKind.TEXT,
+            TypeKind.VARCHAR,
+            TypeKind.UUID,
+            TypeKind.DATE,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ);
+
+    private static final Set<SqlType> RUNNING_SUM_TYPES = Set.of(SqlType.INT8, SqlType.NUMERIC, SqlType.FLOAT8);
+
+    private final BindContext context;
+    private final DeferredColumns deferred;
+    private final List<Map.Entry<Call, Column>> calls = new ArrayList<>();
+
+    private record Window(List<Expression> partitionKeys, List<AggregateCall.Ordering> order) {}
+
+    /** {@code function} is an aggregate over the whole partition if {@code isAggregate}, and otherwise one of {@link WindowFunctions}. */
+    private record Call(Window window, AggregateCall function, boolean isAggregate) {
+        List<Expression> listOperands() {
+            return Relations.concat(
+                    function.getOperands(),
+                    Relations.concat(window.partitionKeys(), Relations.getSortKeys(window.order())));
+        }
+    }
+
+    Windows(BindContext context, DeferredColumns deferred) {
+        this.context = context;
+        this.deferred = deferred;
+    }
+
+    Column bindCall(ExpressionNode.WindowCall node, ExpressionBinder outer) {
+        ExpressionNode.Call call = node.call();
+        if (call.distinct() || !call.order().isEmpty()) {
+            throw SqlException.createUnsupported("DISTINCT or ORDER BY in the arguments of a window function");
+        }
+        ExpressionBinder binder =
+                new ExpressionBinder(context, outer.getScope(), Clause.createRowClause("a window function", deferred));
+        Window window = new Window(
+                Relations.mapAll(binder.bindAll(node.partitionKeys()), context::resolveUnknown),
+                binder.bindOrder(node.order()));
+        List<Expression> arguments = binder.bindAll(call.arguments());
+        Call bound;
+        if (Functions.isAggregate(call.name().name())) {
+            ResolvedCall resolved =
+                    context.getFunctions().resolveAggregate(call.name().name(), arguments);
+            AggregateCall aggregate = new AggregateCall(
+                    resolved.function(),
+                    resolved.arguments(),
+                    false,
+                    call.filter() == null ? null : binder.bindCondition(call.filter(), "FILTER"),
+                    resolved.types().getFirst());
+            bound = window.order().isEmpty()
+                    ? new Call(window, aggregate, true)
+                    : new Call(window, toRunningAggregate(aggregate), false);
+        } else if (call.filter() != null) {
+            throw SqlException.createUnsupported("FILTER for a window function that is not an aggregate");
+        } else {
+            bound = new Call(window, resolveFunction(call.name().name(), arguments), false);
+        }
+        for (Map.Entry<Call, Column> entry : calls) {
+            context.getPlanning().chargeSteps(1);
+            if (entry.getKey().equals(bound)) {
+                return entry.getValue();
+            }
+        }
+        calls.add(Map.entry(
+                bound, context.getPlanning().createColumn(bound.function().type())));
+        return calls.getLast().getValue();
+    }
+
+    private AggregateCall resolveFunction(String name, List<Expression> arguments) {
+        List<Expression> operands = new ArrayList<>(arguments);
+        switch (name + "/" + arguments.size()) {
+            case "row_number/0", "rank/0", "dense_rank/0" -> {}
+            case "first_value/1", "last_value/1" -> operands.replaceAll(context::resolveUnknown);
+            case "lag/1", "lag/2", "lag/3", "lead/1", "lead/2", "lead/3" -> {
+                List<Expression> values = context.unifyTypes(
+                        name,
+                        List.of(
+                                arguments.getFirst(),
+                                arguments.size() > 2 ? arguments.get(2) : new Constant(null, SqlType.UNKNOWN)));
+                Expression offset = arguments.size() > 1
+                        ? context.getFunctions().castExpression(arguments.get(1), SqlType.INT4, CastContext.IMPLICIT)
+                        : new Constant(1L, SqlType.INT4);
+                operands = List.of(values.getFirst(), offset, values.getLast());
+            }
+            default ->
+                throw SqlException.createUnsupported(
+                        "window function " + name + " with " + arguments.size() + " arguments");
+        }
+        return new AggregateCall(
+                name,
+                operands,
+                false,
+                null,
+                operands.isEmpty() ? SqlType.INT8 : operands.getFirst().type());
+    }
+
+    /** Returns a call with one argument, which is NULL for the rows that {@code aggregate} skips. */
+    private AggregateCall toRunningAggregate(AggregateCall aggregate) {
+        Expression argument = aggregate.arguments().isEmpty()
+                ? Expressions.TRUE
+                : aggregate.arguments().getFirst();
+        if (aggregate.function().equals("sum") && RUNNING_SUM_TYPES.contains(aggregate.type())) {
+            argument = context.getFunctions().castExpression(argument, aggregate.type(), CastContext.IMPLICIT);
+        } else if (!Set.of("count", "min", "max").contains(aggregate.function())) {
+            throw SqlException.createUnsupported(
+                    aggregate.function() + " of " + argument.type() + " over a window with ORDER BY");
+        }
+        if (aggregate.filter() != null) {
+            argument = new Expression.Case(
+                    List.of(aggregate.filter()), List.of(argument), new Constant(null, argument.type()));
+        }
+        return new AggregateCall(aggregate.function(), List.of(argument), false, null, aggregate.type());
+    }
+
+    void checkNotReadBy(List<Expression> expressions, String clauseName) {
+        if (ColumnSets.collectIds(expressions)
+                .intersects(ColumnSets.collectIds(
+                        calls.stream().map(Map.Entry::getValue).toList()))) {
+            throw new SqlException(SqlState.WINDOWING_ERROR, "window functions are not allowed in " + clauseName);
+        }
+    }
+
+    void mapOperands(UnaryOperator<Expression> mapper) {
+        calls.replaceAll(entry -> {
+            Call call = entry.getKey();
+            Window window = new Window(
+                    Relations.mapAll(call.window().partitionKeys(), mapper),
+                    Relations.mapOrder(call.window().order(), mapper));
+            return Map.entry(
+                    new Call(window, Relations.mapCall(call.function(), mapper), call.isAggregate()), entry.getValue());
+        });
+    }
+
+    /** Returns {@code input} with the results of all calls, and without the columns that neither they nor {@code laterExpressions} read. */
+    Relation attachWindows(Relation input, List<Expression> laterExpressions) {
+        if (calls.isEmpty()) {
+            return input;
+        }
+        Relation result = deferred.attachColumns(input, listOperands(calls));
+        List<Map.Entry<Call, Column>> remaining = new ArrayList<>(calls);
+        while (!remaining.isEmpty()) {
+            Window window = remaining.getFirst().getKey().window();
+            List<Map.Entry<Call, Column>> current = remaining.stream()
+                    .filter(entry -> entry.getKey().window().equals(window))
+                    .toList();
+            remaining.removeAll(current);
+            BitSet neededIds = ColumnSets.collectIds(Relations.concat(laterExpressions, listOperands(remaining)));
+            neededIds.or(deferred.collectPendingIds());
+            result = context.getPlanning().checkRelation(attachWindow(result, window, current, neededIds));
+        }
+        return result;
+    }
+
+    private static List<Expression> listOperands(List<Map.Entry<Call, Column>> entries) {
+        return entries.stream()
+                .flatMap(entry -> entry.getKey().listOperands().stream())
+                .toList();
+    }
+
+    private Relation attachWindow(
+            Relation input, Window window, List<Map.Entry<Call, Column>> entries, BitSet neededIds) {
+        // A column that is its own group key lets a predicate on it select whole partitions.
+        Projection keys = context.getPlanning()
+                .materialize(
+                        input,
+                        Relations.mapAll(
+                                window.partitionKeys(),
+                                key -> EXACT_KINDS.contains(key.type().kind())
+                                        ? key
+                                        : new Expression.Coalesce(List.of(key), key.type())));
+        List<Column> expandedColumns = Relations.getOutputs(input).stream()
+                .filter(column ->
+                        neededIds.get(column.index()) && !keys.columns().contains(column))
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<Expression> element = new ArrayList<>(
+                List.of(createRecord(expandedColumns), createRecord(Relations.getSortKeys(window.order()))));
+        Column partition = context.getPlanning().createColumn(SqlType.RECORD.toArrayType());
+        List<Expression> arguments = new ArrayList<>(List.of(partition));
+        List<Column> aggregateColumns = new ArrayList<>();
+        List<AggregateCall> aggregates = new ArrayList<>();
+        for (Map.Entry<Call, Column> entry : entries) {
+            AggregateCall function = entry.getKey().function();
+            if (entry.getKey().isAggregate()) {
+                aggregateColumns.add(entry.getValue());
+                aggregates.add(function);
+            } else {
+                expandedColumns.add(entry.getValue());
+                element.add(createRecord(function.arguments()));
+                arguments.add(new Constant(function.function(), SqlType.TEXT));
+            }
+        }
+        aggregateColumns.add(partition);
+        aggregates.add(new AggregateCall(
+                "array_agg", List.of(createRecord(element)), false, null, partition.type(), window.order()));
+        Relation partitions = new Relation.Aggregate(
+                keys.relation(), Relations.removeDuplicates(keys.columns()), aggregateColumns, aggregates);
+        return new Relation.FlatMap(partitions, WindowFunctions.FUNCTION, arguments, false, expandedColumns);
+    }
+
+    private static Expression createRecord(List<? extends Expression> fields) {
+        return new Expression.Tuple(List.copyOf(fields), SqlType.RECORD);
+    }
+}
