@@ -91,3 +91,18 @@ hand-written scanner for it; at under 4 µs the generated lexer is enough.
 A test that drops a unique index while sessions insert found that a write could fail with 42P01: a worker had already dropped
 the constraint's hidden key table when the write, planned for the older catalog, probed it. The catalog check at the sequencer
 never came into play, because the write failed before it got there. The coordinator now plans such a write again.
+
+## What ORMs and migration tools send
+
+I sent 85 lines of such statements to release 0.1.0, written from my knowledge of those tools and not recorded from them. The
+refusals that seemed most likely to stop an application were fixed; the others still fail with a message that names the feature.
+
+| Statement | Options | Choice |
+|---|---|---|
+| `TRUNCATE` inside `BEGIN`, as in `pgbench -i` | Keep the refusal; validate it like a query, and fail with 40001; let it catch up | It catches up. A read-dependent write is refused there because the client would see a result that a retry can change, and `TRUNCATE` has none. |
+| `RESTART` of an identity | Reset the counter in the log; replace the sequence | Replace it. Gateways cache blocks of values by sequence id, so a reset would need to reach all of them first. |
+| `DROP COLUMN`, a wider type | Rewrite the rows; change only the catalog | The catalog. Values carry their own encoding, and all integer types share one. |
+| Window functions | An incremental operator; `array_agg` of each partition and a set-returning function | The latter, which needs no new operator and so works in writes and views at once. The price is that one changed row recomputes its partition, and that a partition must fit in memory. |
+
+What went wrong: only the first table of a `TRUNCATE a, b` was buffered inside `BEGIN`, because blind writes had always had one
+part. The scripted comparison missed it, since its join hid the second table's rows. Running the real `pgbench -i` twice found it.

@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
- * Rewrites the catalog queries of drivers that use SQL which Tidemark lacks: a recursive CTE, a window function, or a field
- * of a record. Each replacement gives the same rows, because there are no domains, composite types or dropped columns.
+ * Rewrites the catalog queries of drivers that use SQL which Tidemark lacks: a recursive CTE or a field
+ * of a record. Each replacement gives the same rows, because there are no domains or composite types.
  * A query is recognized by how it starts, so the same text inside a user's literal is never changed.
  */
 public final class DriverQueries {
