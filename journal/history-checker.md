@@ -69,3 +69,23 @@ Replay alone runs at 40,000 to 55,000 statements/s on one core.
 A serial replay does not notice a statement that never commits. The first runs verified although a 20,000-row
 `INSERT ... SELECT ... ON CONFLICT DO NOTHING`, 0.5 s alone, often got no answer in 20 s against concurrent small writes.
 The report therefore gives latencies per kind of operation, and slow operations are logged.
+
+## What the first version could not see
+
+When the commit path was rewritten for speed, several of the changed paths turned out to be outside the history. Every session set a request id,
+only single writes were resubmitted, on the same connection and after their outcome was known, and no sweep joined the first rows of groups.
+
+A request that is submitted twice has two replies and one effect. If either succeeds, that reply is recorded, and the other must repeat it or be
+an error from before the last commit. If both fail, the ids are looked up and no failure is recorded, because the other submission can commit
+a transaction that failed for this one.
+
+Only a quarter of the sessions resubmit. Each of them waits for two gateways, so with all sessions doing it, one paused gateway would soon
+block them all and count as a write stall.
+
+| Planted bug, 3 nodes, no faults | Result |
+|---|---|
+| The sequencer does not check request ids against its tail | `resubmission`, 13 times within seconds |
+| A session's outcome row yields only its first four transactions | `outcome`, within seconds |
+| The first rows that a join looks up are missing from the read set (a bug of release 0.1.0) | Survived two runs of 60 and 90 s. It needs a join with more keys than `maxJoinKeyCount`, which depends on the heap. With heaps of 368 MB and the `NOT EXISTS` sweep drawn more often: `write_result`, and all workers stopped on an invalid stage. The same run without the bug verified. |
+
+A campaign therefore needs some runs with small heaps (`--cluster-option=--memory-mb=2700` for three nodes).

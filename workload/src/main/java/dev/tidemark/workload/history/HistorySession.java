@@ -84,6 +84,9 @@ final class HistorySession implements AutoCloseable {
         Reply sendAgain(HistoryConnection target) {
             Reply reply = target.sendSubmission(submission);
             run.countEnding("resubmission", reply.getEnding());
+            if (reply.error() != null && (operation.kind().isExplicit() || reply.hasErrorClass(ErrorClass.RETRYABLE))) {
+                target.moveToNextGateway();
+            }
             return reply;
         }
 
@@ -151,7 +154,7 @@ final class HistorySession implements AutoCloseable {
     /** Records a request that was submitted twice, and returns whether one submission succeeded. */
     private boolean recordReplies(Request request, Reply first, Reply second, boolean isSequential)
             throws SQLException {
-        if (second.error() != null || random.nextInt(10) == 0) {
+        if (random.nextInt(10) == 0) {
             duplicateConnection.moveToNextGateway();
         }
         if (first.error() != null) {

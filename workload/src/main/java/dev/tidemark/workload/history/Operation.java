@@ -45,7 +45,11 @@ record Operation(Kind kind, List<Transaction> transactions) {
 
     /** Returns whether a second submission under the same request id must return the first results. */
     boolean isResubmittable() {
-        return getWriteCount() > 0 && !kind.isExplicit();
+        // The queries of an explicit transaction are evaluated again.
+        return kind == Kind.EXPLICIT_COMMIT
+                ? getStatements().stream()
+                        .noneMatch(statement -> statement.text().startsWith("SELECT"))
+                : getWriteCount() > 0 && !kind.isExplicit();
     }
 
     /** Returns the statements that roll back as a unit if the transaction at {@code index} is the first to fail. */

@@ -56,6 +56,9 @@ final class StatementShapes {
             of(3, "UPDATE history_flags SET account_id = {account}, weight = (weight + 1) % 10 WHERE id = {flag}"),
             of(2, "DELETE FROM history_accounts WHERE id = {account} RETURNING balance, code, note"),
             of(6, "DELETE FROM history_flags WHERE account_id = {account} RETURNING id"),
+            of(
+                    2,
+                    "UPDATE history_flags SET weight = (weight + 3) % 10 WHERE account_id = {account} RETURNING weight / 3"),
             of(2, "DELETE FROM history_flags WHERE id = {flag}"),
             of(
                     1,
@@ -120,6 +123,9 @@ final class StatementShapes {
             of(
                     1,
                     "UPDATE history_bulk AS b SET age = (age + coalesce((SELECT p.weight FROM history_peaks p WHERE p.account_id = b.id), 1)) % 100"),
+            of(
+                    1,
+                    "UPDATE history_bulk AS b SET age = (age + 1) % 100 WHERE NOT EXISTS (SELECT 1 FROM history_peaks p WHERE p.account_id = b.id AND p.weight > 4)"),
             of(2, "UPDATE history_bulk SET age = (age * 7 + {age}) % 100 WHERE id % 10 <> {digit}"),
             of(
                     3,
