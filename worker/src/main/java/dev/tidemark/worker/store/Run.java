@@ -5,6 +5,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,7 +69,7 @@ public final class Run {
         Verify.verify(
                 version == FORMAT_VERSION, "%s has format version %s; expected %s", file, version, FORMAT_VERSION);
         byte[] encodedSummary = new byte[contents.getInt(trailerOffset + Long.BYTES)];
-        contents.copyBytes(trailerOffset - encodedSummary.length, encodedSummary, encodedSummary.length);
+        contents.copyBytes(trailerOffset - encodedSummary.length, encodedSummary, encodedSummary.length, false);
         summary = SUMMARY_CODEC.decode(encodedSummary);
         blockIndex = new BlockIndex(contents, indexOffset, summary.blockCount());
         bloomOffset = indexOffset + (long) summary.blockCount() * BlockIndex.ENTRY_BYTES;
@@ -112,7 +113,7 @@ public final class Run {
     public void verifyBlocks() {
         byte[] buffer = Cursor.NO_BYTES;
         for (int block = 0; block < summary.blockCount(); block++) {
-            buffer = readBlock(block, buffer);
+            buffer = readBlock(block, buffer, true);
         }
     }
 
@@ -175,13 +176,15 @@ public final class Run {
     }
 
     /** Copies the entries of {@code block} into {@code buffer} or a larger array, verifies them and returns the array. */
-    byte[] readBlock(int block, byte[] buffer) {
+    byte[] readBlock(int block, byte[] buffer, boolean isScan) {
         long offset = blockIndex.getOffset(block);
         int length = getBlockLength(block);
-        byte[] result = length <= buffer.length ? buffer : new byte[length + length / 8];
-        contents.copyBytes(offset, result, length);
+        byte[] result =
+                length + Integer.BYTES <= buffer.length ? buffer : new byte[length + length / 8 + Integer.BYTES];
+        contents.copyBytes(offset, result, length + Integer.BYTES, isScan);
         checkIntegrity(
-                Checksums.compute(result, 0, length) == contents.getInt(offset + length), "a block checksum differs");
+                Checksums.compute(result, 0, length) == ByteBuffer.wrap(result).getInt(length),
+                "a block checksum differs");
         return result;
     }
 

@@ -22,8 +22,8 @@ sealed interface RunContents {
 
     int getInt(long offset);
 
-    /** Copies {@code length} bytes to the start of {@code target}. */
-    void copyBytes(long offset, byte[] target, int length);
+    /** Copies {@code length} bytes to the start of {@code target}. {@code isScan} predicts that the next bytes follow. */
+    void copyBytes(long offset, byte[] target, int length, boolean isScan);
 
     ByteBuffer getSlice(long offset, int length);
 
@@ -62,7 +62,7 @@ sealed interface RunContents {
         }
 
         @Override
-        public void copyBytes(long offset, byte[] target, int length) {
+        public void copyBytes(long offset, byte[] target, int length, boolean isScan) {
             System.arraycopy(array, (int) offset, target, 0, length);
         }
 
@@ -82,21 +82,31 @@ sealed interface RunContents {
         }
     }
 
-    /** A memory-mapped file. */
-    record Mapped(Arena arena, MemorySegment segment) implements RunContents {
+    /**
+     * A memory-mapped file. A page fault normally reads megabytes around the page, which suits a scan but lets look-ups evict
+     * all that is cached. A large file is therefore mapped twice, and {@code segment} reads single pages.
+     */
+    record Mapped(Arena arena, MemorySegment segment, MemorySegment scanSegment) implements RunContents {
         private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
         private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
         /** A sync of the log waits for all that is queued at the disk, so a large file is written back in slices. */
         private static final long WRITE_BACK_BYTES = 1 << 20;
 
         private static final long WRITE_BACK_PAUSE_NANOS = 500_000;
+        private static final long MIN_RANDOM_ACCESS_BYTES = 4 << 20;
 
         @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
         static Mapped mapFile(Path file) throws IOException {
             // Linux ignores a request to write back the mapping of a file that was not opened for writing.
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
                 Arena arena = Arena.ofShared();
-                return new Mapped(arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+                MemorySegment scanSegment = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+                if (channel.size() < MIN_RANDOM_ACCESS_BYTES) {
+                    return new Mapped(arena, scanSegment, scanSegment);
+                }
+                MemorySegment segment = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+                MemoryAdvice.disableReadAhead(segment);
+                return new Mapped(arena, segment, scanSegment);
             }
         }
 
@@ -116,13 +126,13 @@ sealed interface RunContents {
         }
 
         @Override
-        public void copyBytes(long offset, byte[] target, int length) {
-            MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+        public void copyBytes(long offset, byte[] target, int length, boolean isScan) {
+            MemorySegment.copy(isScan ? scanSegment : segment, ValueLayout.JAVA_BYTE, offset, target, 0, length);
         }
 
         @Override
         public ByteBuffer getSlice(long offset, int length) {
-            return segment.asSlice(offset, length).asByteBuffer();
+            return scanSegment.asSlice(offset, length).asByteBuffer();
         }
 
         @Override

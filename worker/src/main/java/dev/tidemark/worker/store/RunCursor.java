@@ -6,11 +6,15 @@ import org.jspecify.annotations.Nullable;
 final class RunCursor extends Cursor {
     private static final int EARLIER_BLOCK_DISTANCE = 2;
     private static final int VARINT_BITS = 7;
+    // A cursor counts as a scan once it has read this many blocks with gaps of at most that many.
+    private static final int MIN_SCAN_BLOCK_COUNT = 32;
+    private static final int MAX_SCAN_GAP_BLOCKS = 8;
 
     private final Run run;
     private final BlockIndex index;
     private final int blockCount;
     private int block = -1;
+    private int ascendingBlockCount;
     private int blockLength;
     private int position;
     private boolean hasEntry;
@@ -136,7 +140,9 @@ final class RunCursor extends Cursor {
     /** Moves to the first entry of {@code newBlock}. */
     private void moveToBlock(int newBlock) {
         if (newBlock != block) {
-            value = run.readBlock(newBlock, value);
+            boolean isNearby = newBlock > block && newBlock - block <= MAX_SCAN_GAP_BLOCKS;
+            ascendingBlockCount = isNearby ? ascendingBlockCount + 1 : 0;
+            value = run.readBlock(newBlock, value, ascendingBlockCount >= MIN_SCAN_BLOCK_COUNT);
             blockLength = run.getBlockLength(newBlock);
             block = newBlock;
         }
