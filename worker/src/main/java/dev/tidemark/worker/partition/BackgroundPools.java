@@ -1,5 +1,6 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.worker.store.MergePacer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +26,7 @@ public final class BackgroundPools implements AutoCloseable {
     private final ExecutorService smallMerges;
     private final ExecutorService largeMerges;
     final ExecutorService builds;
+    final MergePacer mergePacer;
     private final long memoryBytes;
     private final int chunkMemoryBytes;
     private final Semaphore chunkMemory;
@@ -37,6 +39,7 @@ public final class BackgroundPools implements AutoCloseable {
         this.smallMerges = createPool("worker-small-merge-", Math.max(1, threadCount / 2));
         this.largeMerges = createPool("worker-large-merge-", Math.max(1, threadCount / 3));
         this.builds = createPool("worker-build-", Math.max(1, threadCount / 2));
+        this.mergePacer = new MergePacer(threadCount);
         this.memoryBytes = memoryBytes;
         this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
         this.chunkMemory = new Semaphore(chunkMemoryBytes);

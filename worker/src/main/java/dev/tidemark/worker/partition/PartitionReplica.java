@@ -8,6 +8,7 @@ import dev.tidemark.log.LogEntry;
 import dev.tidemark.worker.store.CorruptDataException;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.MergePacer;
 import dev.tidemark.worker.store.RecordFile;
 import dev.tidemark.worker.store.RunDirectory;
 import dev.tidemark.worker.table.DeltaBatch;
@@ -183,10 +184,15 @@ public final class PartitionReplica implements AutoCloseable {
             if (pin == null) {
                 return;
             }
+            MergePacer pacer = tasks.pools().mergePacer;
             for (Keyspace keyspace : getKeyspaces()) {
+                if (keyspace.needsUnpacedMerges()) {
+                    pacer.suspend();
+                }
                 Keyspace.Compaction compaction = keyspace.planCompaction(horizon);
                 if (compaction != null) {
-                    tasks.execute(tasks.pools().getMergePool(compaction.inputBytes()), compaction.task());
+                    tasks.execute(
+                            tasks.pools().getMergePool(compaction.inputBytes()), () -> compaction.run(pacer::pause));
                 }
             }
             hasCompactionBacklog = getKeyspaces().stream().anyMatch(Keyspace::hasCompactionBacklog);

@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Keyspace {
     private static final int MAX_STORED_LAYER_COUNT = 256;
+    private static final int MAX_PACED_LAYER_COUNT = 12;
 
     private final RunDirectory directory;
     private final KeyspaceOptions options;
@@ -28,7 +31,12 @@ public final class Keyspace {
     private volatile @Nullable DeletedRange deletedRange;
 
     /** A merge of layers that hold {@code inputBytes}. */
-    public record Compaction(long inputBytes, Runnable task) {}
+    public record Compaction(long inputBytes, Consumer<IntConsumer> task) {
+        /** Runs the merge. It regularly reports its progress in bytes to {@code pacer}, which may block. */
+        public void run(IntConsumer pacer) {
+            task.accept(pacer);
+        }
+    }
 
     /**
      * Creates a keyspace that takes ownership of {@code immutableLayers}.
@@ -149,7 +157,7 @@ public final class Keyspace {
 
     /** Writes {@code sealed} to a run, which replaces it. The result stays readable while the caller holds its pin. */
     public RunLayer flushMemtable(Memtable sealed, Horizon horizon) {
-        RunLayer result = new LayerMerger(directory, options, horizon).merge(List.of(sealed), false);
+        RunLayer result = new LayerMerger(directory, options, horizon, _ -> {}).merge(List.of(sealed), false);
         replaceLayers(List.of(sealed), result);
         return result;
     }
@@ -178,15 +186,24 @@ public final class Keyspace {
                 : createCompaction(inputs, endsWithOldest && inputs.getLast() == stored.getLast(), horizon);
     }
 
+    /** Returns whether reads visit so many layers that merges should run at full speed. */
+    public boolean needsUnpacedMerges() {
+        return hasMoreLayersThan(MAX_PACED_LAYER_COUNT);
+    }
+
     /** Returns whether layers have been added so much faster than they are merged that writes should wait. */
     public boolean hasCompactionBacklog() {
-        return !options.isTimeOrdered() && !dropped && getStoredLayers().size() > MAX_STORED_LAYER_COUNT;
+        return hasMoreLayersThan(MAX_STORED_LAYER_COUNT);
     }
 
     /** Releases all runs. Readers that already hold a pin can finish. */
     public synchronized void drop() {
         dropped = true;
         layers.forEach(layer -> directory.release(layer.getRuns()));
+    }
+
+    private boolean hasMoreLayersThan(int layerCount) {
+        return !options.isTimeOrdered() && !dropped && getStoredLayers().size() > layerCount;
     }
 
     /** Returns the layers that are older than every memtable. */
@@ -205,9 +222,10 @@ public final class Keyspace {
                 .flatMap(layer -> layer.getRuns().stream())
                 .map(Run::retain)
                 .toList();
-        return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), () -> {
+        return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), pacer -> {
             if (!dropped) {
-                replaceLayers(inputs, new LayerMerger(directory, options, horizon).merge(inputs, includesOldest));
+                replaceLayers(
+                        inputs, new LayerMerger(directory, options, horizon, pacer).merge(inputs, includesOldest));
             }
             directory.release(inputRuns);
         });

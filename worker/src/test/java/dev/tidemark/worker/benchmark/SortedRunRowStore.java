@@ -72,7 +72,7 @@ final class SortedRunRowStore implements RowStore {
         for (Keyspace.Compaction merge = keyspace.planCompaction(Horizon.INITIAL);
                 merge != null;
                 merge = keyspace.planCompaction(Horizon.INITIAL)) {
-            merge.task().run();
+            merge.run(_ -> {});
         }
         for (Run run : keyspace.getLayers().stream()
                 .flatMap(layer -> layer.getRuns().stream())

@@ -130,7 +130,7 @@ class ReplicaBehaviorTest {
         }
         Keyspace history =
                 replica.getReplica().resolveTable(ITEMS_ID).getHistory().keyspace();
-        history.planCompaction(Horizon.INITIAL).task().run();
+        history.planCompaction(Horizon.INITIAL).run(_ -> {});
         assertThat(history.getLayers()).hasSizeLessThanOrEqualTo(3);
         WorkerProtocol.Rows page = replica.readPage(
                 ReadSpec.of(ITEMS_ID, KeyCondition.ALL), Bytes.EMPTY, before, log.getLastTimestamp(), true);
@@ -178,7 +178,7 @@ class ReplicaBehaviorTest {
         replica.getReplica().runMaintenance();
 
         assertThatNoException().isThrownBy(() -> inputs.forEach(Run::verifyBlocks));
-        merge.task().run();
+        merge.run(_ -> {});
         waitUntilEmpty();
     }
 
@@ -189,7 +189,7 @@ class ReplicaBehaviorTest {
         Keyspace rows = replica.getReplica().resolveTable(ITEMS_ID).getKeyspace();
         assertThat(rows.planCompaction(Horizon.INITIAL)).isNull();
 
-        rows.planCompaction(new Horizon(timestamp, 0)).task().run();
+        rows.planCompaction(new Horizon(timestamp, 0)).run(_ -> {});
 
         assertThat(rows.getLayers().stream().mapToLong(Layer::getEntryCount).sum())
                 .isEqualTo(ROW_COUNT / 2);

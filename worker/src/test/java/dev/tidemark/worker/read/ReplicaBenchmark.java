@@ -134,7 +134,7 @@ public final class ReplicaBenchmark {
         for (Keyspace keyspace : replica.getReplica().getKeyspaces()) {
             Stream.generate(() -> keyspace.planCompaction(Horizon.INITIAL))
                     .takeWhile(Objects::nonNull)
-                    .forEach(merge -> merge.task().run());
+                    .forEach(merge -> merge.run(_ -> {}));
         }
     }
 }

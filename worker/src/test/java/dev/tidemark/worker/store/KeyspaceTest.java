@@ -121,7 +121,7 @@ class KeyspaceTest {
         }
         Keyspace.Compaction merge = keyspace.planCompaction(Horizon.INITIAL);
         if (merge != null) {
-            merge.task().run();
+            merge.run(_ -> {});
         }
         return keyspace.getLayers().size() - 1;
     }
