@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** Plans DDL. Names are resolved when a step is applied, so the result does not depend on a catalog version. */
 public final class DdlPlanner {
@@ -240,7 +239,7 @@ public final class DdlPlanner {
         if (unique != null) {
             PendingTables.checkPresent(catalog, unique.keyTableId());
         }
-        return editor.buildResult(Stream.ofNullable(table.getValidation().planWrite(table.getTable()))
-                .toList());
+        var write = table.getValidation().planWrite(table.getTable());
+        return editor.buildResult(write == null ? List.of() : List.of(write));
     }
 }
