@@ -41,8 +41,10 @@ final class HistorySchema {
                     "SELECT f.account_id, f.id AS flag_id, a.group_id, a.balance FROM history_flags f JOIN history_accounts a ON a.id = f.account_id",
                     true),
             new Relation(
-                    "history_peaks",
-                    "SELECT account_id, max(weight) AS weight FROM history_flags GROUP BY account_id"));
+                    "history_peaks", "SELECT account_id, max(weight) AS weight FROM history_flags GROUP BY account_id"),
+            new Relation(
+                    "history_group_ages",
+                    "SELECT a.group_id, sum(b.age) AS total FROM history_bulk b JOIN history_accounts a ON a.id = b.account_id GROUP BY a.group_id"));
 
     /** Views that are created, read and dropped while the load runs. */
     static final List<Relation> TRANSIENT_VIEWS = List.of(

@@ -59,6 +59,9 @@ final class StatementShapes {
             of(
                     2,
                     "UPDATE history_flags SET weight = (weight + 3) % 10 WHERE account_id = {account} RETURNING weight / 3"),
+            of(
+                    1,
+                    "DELETE FROM history_flags WHERE id IN (SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY weight ORDER BY id) AS position FROM history_flags WHERE account_id = {account}) ranked WHERE position > 1) RETURNING id"),
             of(2, "DELETE FROM history_flags WHERE id = {flag}"),
             of(
                     1,
@@ -126,6 +129,9 @@ final class StatementShapes {
             of(
                     1,
                     "UPDATE history_bulk AS b SET age = (age + 1) % 100 WHERE NOT EXISTS (SELECT 1 FROM history_peaks p WHERE p.account_id = b.id AND p.weight > 4)"),
+            of(
+                    2,
+                    "UPDATE history_bulk SET age = (SELECT coalesce(sum(total), 0) % 100 FROM history_group_ages WHERE group_id >= {group}) WHERE id = {bulk}"),
             of(2, "UPDATE history_bulk SET age = (age * 7 + {age}) % 100 WHERE id % 10 <> {digit}"),
             of(
                     3,
@@ -161,6 +167,9 @@ final class StatementShapes {
                     "SELECT a.id, f.id FROM history_accounts a LEFT JOIN history_flags f ON f.account_id BETWEEN a.id - 1 AND a.id + 1 WHERE a.group_id = {group}"),
             of(2, "SELECT count(DISTINCT age), max(age) FROM history_bulk WHERE account_id IN ({account}, {account})"),
             of(2, "SELECT id FROM history_accounts ORDER BY (balance + {amount}) % 500, id LIMIT 3"),
+            of(
+                    1,
+                    "SELECT a.id, g.total FROM history_accounts a JOIN history_group_ages g ON g.group_id = a.group_id WHERE a.id = {account}"),
             of(15, "SELECT * FROM history_bulk_totals WHERE account_id = {account}"),
             of(10, "SELECT account_id, age, length(payload) FROM history_bulk WHERE id = {bulk}"),
             of(5, "SELECT count(*), sum(age) FROM history_bulk WHERE account_id = {account}"),
