@@ -21,6 +21,11 @@ public final class Bytes implements Comparable<Bytes> {
         return new Bytes(array);
     }
 
+    /** Returns the {@link #hashCode} of {@code length} bytes of {@code array}. */
+    public static int computeHash(byte[] array, int offset, int length) {
+        return Hashing.murmur3_32_fixed().hashBytes(array, offset, length).asInt();
+    }
+
     /** Returns the backing array, which the caller must not modify. */
     public byte[] getArray() {
         return array;
@@ -56,7 +61,7 @@ public final class Bytes implements Comparable<Bytes> {
     public int hashCode() {
         int result = hash;
         if (result == 0) {
-            result = Hashing.murmur3_32_fixed().hashBytes(array).asInt();
+            result = computeHash(array, 0, array.length);
             hash = result;
         }
         return result;

@@ -26,6 +26,12 @@ final class ChangeResolver {
      * @throws SqlException 23505 if two inserted rows have the same key
      */
     static List<TableChanges> resolve(List<TableUpdate> updates, boolean hasCorrections, Catalog catalog) {
+        if (!hasCorrections && isSingleReplacement(updates)) {
+            TableUpdate retraction = updates.getFirst();
+            RowChange change = new RowChange(
+                    retraction.key(), retraction.row(), updates.getLast().row());
+            return List.of(new TableChanges(retraction.tableId(), false, List.of(change)));
+        }
         Map<Integer, List<TableUpdate>> updatesByTable = new Int2ObjectArrayMap<>(2);
         for (TableUpdate update : updates) {
             updatesByTable
@@ -41,6 +47,20 @@ final class ChangeResolver {
                     tableId, additive, additive ? listAdditions(netUpdates) : pairByKey(table, netUpdates)));
         });
         return result;
+    }
+
+    /** Returns whether {@code updates} are those of an UPDATE that alters one row but not its key, which needs no hash table. */
+    private static boolean isSingleReplacement(List<TableUpdate> updates) {
+        if (updates.size() != 2) {
+            return false;
+        }
+        TableUpdate first = updates.getFirst();
+        TableUpdate second = updates.getLast();
+        return first.diff() == -1
+                && second.diff() == 1
+                && first.tableId() == second.tableId()
+                && first.key().equals(second.key())
+                && !first.row().equals(second.row());
     }
 
     private static List<TableUpdate> consolidate(List<TableUpdate> updates) {

@@ -1,6 +1,7 @@
 package dev.tidemark.commit.change;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
@@ -20,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 public final class InPlacePlan {
     private final TableDefinition table;
     private final Evaluator evaluator;
+    private final int resultTypeHash;
     /** The columns of the primary key and of the unique constraints. */
     private final int[] keyColumns;
 
-    private InPlacePlan(TableDefinition table, Evaluator evaluator) {
-        this.table = table;
+    private InPlacePlan(ExecutablePlan plan, Evaluator evaluator) {
+        table = Objects.requireNonNull(plan.getTargetTable());
+        resultTypeHash = plan.getResultTypeHash();
         this.evaluator = evaluator;
         keyColumns = Stream.concat(
                         table.primaryKey().stream(),
@@ -46,7 +49,7 @@ public final class InPlacePlan {
     public static InPlacePlan compile(ExecutablePlan plan) {
         List<RowLocalWrite.Step> steps = new ArrayList<>();
         RowLocalWrite.collectSteps(plan.getPlan().source(), steps);
-        return new InPlacePlan(Objects.requireNonNull(plan.getTargetTable()), RowLocalWrite.compileSteps(steps));
+        return new InPlacePlan(plan, RowLocalWrite.compileSteps(steps));
     }
 
     /**
@@ -57,6 +60,10 @@ public final class InPlacePlan {
      */
     public @Nullable Row evaluate(Row row, StatementContext context) {
         return (Row) evaluator.evaluate(row, context);
+    }
+
+    public StatementOutput createOutput(long rowCount, List<Update> resultRows) {
+        return new StatementOutput(rowCount, resultRows, false, resultTypeHash);
     }
 
     /** Returns whether replacing {@code oldRow} by {@code newRow} inserts no key and changes no unique constraint. */

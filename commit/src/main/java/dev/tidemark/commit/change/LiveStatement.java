@@ -30,6 +30,7 @@ public final class LiveStatement implements AutoCloseable {
     /** Every sequence value drawn so far. A new evaluation reuses them, on the gateway and in the sequencer. */
     private final Map<Integer, List<Long>> sequenceValues;
 
+    private @Nullable List<ReadSpec> initialReads;
     private @Nullable Dataflow dataflow;
     private @Nullable DataSource source;
     private boolean hydrated;
@@ -157,7 +158,11 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Returns the key and index reads that every evaluation makes. */
     public List<ReadSpec> getInitialReads() {
-        return readsTables() ? Objects.requireNonNull(plan).getDataflow().getInitialReads(context) : List.of();
+        if (initialReads == null) {
+            initialReads =
+                    readsTables() ? Objects.requireNonNull(plan).getDataflow().getInitialReads(context) : List.of();
+        }
+        return initialReads;
     }
 
     /** Sets what the statement reads from. The overlay of the earlier statements is different in every pass. */

@@ -4,8 +4,10 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.core.codec.ValueCodec;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A view of a {@link RowChange} in the encoding of the log, which decodes only the parts that are asked for. */
@@ -73,14 +75,14 @@ public final class EncodedChange {
         return readRow(newRowOffset, newRowLength);
     }
 
-    /** Returns at most the first {@code columnCount} columns of the old row. */
-    public @Nullable Row readOldColumns(int columnCount) {
-        return readColumns(oldRowOffset, oldRowLength, columnCount);
+    /** Appends the {@link KeyCodec} key of the old row's {@code columns} to {@code key}. Returns false if there is no old row. */
+    public boolean writeOldKey(ByteWriter key, int[] columns) {
+        return writeKey(key, columns, oldRowOffset, oldRowLength);
     }
 
-    /** Returns at most the first {@code columnCount} columns of the new row. */
-    public @Nullable Row readNewColumns(int columnCount) {
-        return readColumns(newRowOffset, newRowLength, columnCount);
+    /** The same for the new row. */
+    public boolean writeNewKey(ByteWriter key, int[] columns) {
+        return writeKey(key, columns, newRowOffset, newRowLength);
     }
 
     public RowChange decode() {
@@ -95,15 +97,18 @@ public final class EncodedChange {
         return length == 0 ? null : Row.wrapEncoded(Arrays.copyOfRange(array, offset, offset + length));
     }
 
-    private @Nullable Row readColumns(int offset, int length, int columnCount) {
+    private boolean writeKey(ByteWriter key, int[] columns, int offset, int length) {
         if (length == 0) {
-            return null;
+            return false;
         }
-        ByteReader reader = new ByteReader(array, offset, length);
-        @Nullable Object[] values = new Object[Math.min(reader.readCount(), columnCount)];
-        for (int index = 0; index < values.length; index++) {
-            values[index] = ValueCodec.readValue(reader);
+        for (int column : columns) {
+            ByteReader reader = new ByteReader(array, offset, length);
+            Objects.checkIndex(column, reader.readCount());
+            for (int index = 0; index < column; index++) {
+                ValueCodec.skipValue(reader);
+            }
+            KeyCodec.writeEncodedValue(key, reader);
         }
-        return Row.of(values);
+        return true;
     }
 }

@@ -67,6 +67,11 @@ public final class ChangeCursor {
         INTS.set(writer.getArray(), changeOffset - Integer.BYTES, writer.getLength() - changeOffset);
     }
 
+    /** Returns a hash of a key that is distinct for each table, with {@code tableId} in its high half. */
+    public static long combineIdentity(int tableId, int keyHash) {
+        return (long) tableId << Integer.SIZE | Integer.toUnsignedLong(keyHash);
+    }
+
     /** Moves to the next change, and returns false if there is none. */
     public boolean advance() {
         int headerOffset = offset + length;

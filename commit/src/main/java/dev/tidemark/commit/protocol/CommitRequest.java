@@ -122,11 +122,12 @@ public record CommitRequest(
                 boolean sharesRow = firstId != null && id.equals(firstId.findFollower(sharingCount));
                 firstId = sharesRow ? firstId : id;
                 sharingCount = sharesRow ? sharingCount + 1 : 1;
-                ends.add(new TransactionEnd(
-                        boundary.endIndex(),
-                        boundary.commitPoint(),
-                        id.encodeKey().hashCode(),
-                        sharesRow ? null : id));
+                // A duplicate or a barrier has all session ids of a request, so the first can stand for its followers.
+                int idHash = sharesRow && id instanceof TransactionId.Session
+                        ? ends.getLast().idHash()
+                        : id.encodeKey().hashCode();
+                ends.add(
+                        new TransactionEnd(boundary.endIndex(), boundary.commitPoint(), idHash, sharesRow ? null : id));
             }
             return ends;
         }

@@ -69,6 +69,6 @@ final class ChangeMerger {
     }
 
     private static long combineHash(ChangeCursor changes) {
-        return (long) changes.getTableId() << Integer.SIZE | Integer.toUnsignedLong(changes.getKeyHash());
+        return ChangeCursor.combineIdentity(changes.getTableId(), changes.getKeyHash());
     }
 }

@@ -21,7 +21,7 @@ final class ChangeRing {
     /** The sequence of no change. It is lower than any other. */
     static final long NONE = 0;
 
-    /** The share of the memory per change; about a fifth of it goes to the arrays, and the rest to encoded rows. */
+    /** The share of the memory per change; a quarter of it goes to the slots, and the rest to encoded rows. */
     private static final int BYTES_PER_CHANGE = 256;
 
     /** The difference between two positions that have the same offset in consecutive passes through the data. */
@@ -36,25 +36,29 @@ final class ChangeRing {
     /** A change joins a run only if its predecessor is this recent, and so in the processor's cache. */
     private static final int MAX_RUN_GAP = 16_384;
 
-    private final int slotMask;
-    private final long[] timestamps;
-    private final int[] tableIds;
-    private final int[] keyHashes;
-    /** The offset in {@link #data} in the low half, and in the high half how often the ring had wrapped around. */
-    private final long[] dataPositions;
+    // The offsets of the fields in a slot. They are adjacent, because visiting a change is normally a cache miss.
+    /** The table id in the high half and the hash of the key in the low half. */
+    private static final int IDENTITY = 0;
 
-    private final long[] previousInTable;
-    private final long[] previousInBucket;
-    private final BucketHeads buckets;
+    private static final int PREVIOUS_IN_BUCKET = 1;
+    /** The offset in {@link #data} in the low half, and in the high half how often the ring had wrapped around. */
+    private static final int DATA_POSITION = 2;
 
     /**
      * A <em>run</em> is consecutive changes of one key in a bucket, as a hot row produces. Each change has its position in its
      * run, and a shortcut to an earlier change of the run, so that a search does not visit them all.
      */
-    private final int[] runPositions;
+    private static final int RUN_POSITION = 3;
 
-    private final long[] shortcuts;
-    private final boolean[] hasSuccessorInRun;
+    private static final int HAS_SUCCESSOR_IN_RUN = 4;
+    private static final int SHORTCUT = 5;
+    private static final int TIMESTAMP = 6;
+    private static final int PREVIOUS_IN_TABLE = 7;
+    private static final int SLOT_LENGTH = 8;
+
+    private final int slotMask;
+    private final long[] slots;
+    private final BucketHeads buckets;
     private final byte[] data;
     /** Recent results of {@link #findFirstSequenceAfter}, by the hash of the timestamp. Many requests share their timestamp. */
     private final long[] searchedTimestamps = new long[SEARCH_CACHE_SIZE];
@@ -73,16 +77,8 @@ final class ChangeRing {
     ChangeRing(long maxBytes, EvictionListener listener) {
         int slotCount = Integer.highestOneBit(Math.toIntExact(maxBytes / BYTES_PER_CHANGE));
         slotMask = slotCount - 1;
-        timestamps = new long[slotCount];
-        tableIds = new int[slotCount];
-        keyHashes = new int[slotCount];
-        dataPositions = new long[slotCount];
-        previousInTable = new long[slotCount];
-        previousInBucket = new long[slotCount];
+        slots = new long[slotCount * SLOT_LENGTH];
         buckets = new BucketHeads(Math.ceilDiv(slotCount, SLOTS_PER_BUCKET));
-        runPositions = new int[slotCount];
-        shortcuts = new long[slotCount];
-        hasSuccessorInRun = new boolean[slotCount];
         data = new byte[Math.toIntExact(maxBytes / 4 * 3)];
         this.listener = listener;
         Arrays.fill(searchedTimestamps, Long.MIN_VALUE);
@@ -98,8 +94,8 @@ final class ChangeRing {
             return previousSequence;
         }
         int slot = fillSlot(changes.getTableId(), changes.getKeyHash(), timestamp, changes.getLength());
-        changes.copyChange(data, (int) dataPositions[slot]);
-        previousInTable[slot] = previousSequence;
+        changes.copyChange(data, (int) slots[slot + DATA_POSITION]);
+        slots[slot + PREVIOUS_IN_TABLE] = previousSequence;
         linkRun(slot);
         return nextSequence++;
     }
@@ -144,7 +140,9 @@ final class ChangeRing {
      */
     LongArrayList listTableChanges(long minSequence, long newestSequence, int maxCount) {
         LongArrayList sequences = new LongArrayList();
-        for (long sequence = newestSequence; sequence >= minSequence; sequence = previousInTable[getSlot(sequence)]) {
+        for (long sequence = newestSequence;
+                sequence >= minSequence;
+                sequence = slots[getSlot(sequence) + PREVIOUS_IN_TABLE]) {
             if (sequences.size() == maxCount) {
                 throw new TooLargeException();
             }
@@ -173,7 +171,7 @@ final class ChangeRing {
         long oldest = newest;
         for (long sequence = newest;
                 sequence != NONE;
-                sequence = findKey(previousInBucket[getSlot(oldest)], tableId, key, minSequence)) {
+                sequence = findKey(slots[getSlot(oldest) + PREVIOUS_IN_BUCKET], tableId, key, minSequence)) {
             oldest = findOldestInRun(sequence, minSequence);
         }
         return new RowChange(
@@ -183,12 +181,14 @@ final class ChangeRing {
     /** Returns true only if the key has both an earlier change from {@code minSequence} on, and a later one. */
     boolean isIntermediate(long sequence, long minSequence) {
         int slot = getSlot(sequence);
-        return hasSuccessorInRun[slot] && runPositions[slot] > 0 && previousInBucket[slot] >= minSequence;
+        return slots[slot + HAS_SUCCESSOR_IN_RUN] != 0
+                && slots[slot + RUN_POSITION] > 0
+                && slots[slot + PREVIOUS_IN_BUCKET] >= minSequence;
     }
 
     /** Returns a view of a change, which is valid until the next one is appended. */
     EncodedChange getChange(long sequence) {
-        return new EncodedChange(data, (int) dataPositions[getSlot(sequence)]);
+        return new EncodedChange(data, (int) slots[getSlot(sequence) + DATA_POSITION]);
     }
 
     int getSlotCount() {
@@ -197,11 +197,12 @@ final class ChangeRing {
 
     /** Returns whether the ring holds the change {@code sequence}, and its timestamp is after {@code afterTimestamp}. */
     boolean isAfter(long sequence, long afterTimestamp) {
-        return sequence >= oldestSequence && timestamps[getSlot(sequence)] > afterTimestamp;
+        return sequence >= oldestSequence && slots[getSlot(sequence) + TIMESTAMP] > afterTimestamp;
     }
 
+    /** Returns the index in {@link #slots} of the first field of a change. */
     private int getSlot(long sequence) {
-        return (int) sequence & slotMask;
+        return ((int) sequence & slotMask) * SLOT_LENGTH;
     }
 
     /** Evicts changes until there is a free slot and {@code length} contiguous bytes, assigns both and returns the slot. */
@@ -210,41 +211,43 @@ final class ChangeRing {
         dataEnd = position + length;
         while (oldestSequence < nextSequence) {
             int oldestSlot = getSlot(oldestSequence);
-            if (nextSequence - oldestSequence <= slotMask && dataEnd - dataPositions[oldestSlot] <= LAP) {
+            if (nextSequence - oldestSequence <= slotMask && dataEnd - slots[oldestSlot + DATA_POSITION] <= LAP) {
                 break;
             }
-            listener.recordEviction(tableIds[oldestSlot], timestamps[oldestSlot]);
+            listener.recordEviction(
+                    (int) (slots[oldestSlot + IDENTITY] >>> Integer.SIZE), slots[oldestSlot + TIMESTAMP]);
             oldestSequence++;
         }
         int slot = getSlot(nextSequence);
-        timestamps[slot] = timestamp;
-        tableIds[slot] = tableId;
-        keyHashes[slot] = keyHash;
-        dataPositions[slot] = position;
-        previousInBucket[slot] = buckets.replaceNewest(keyHash + tableId, nextSequence);
+        slots[slot + TIMESTAMP] = timestamp;
+        slots[slot + IDENTITY] = ChangeCursor.combineIdentity(tableId, keyHash);
+        slots[slot + DATA_POSITION] = position;
+        slots[slot + PREVIOUS_IN_BUCKET] = buckets.replaceNewest(keyHash + tableId, nextSequence);
         return slot;
     }
 
     private void linkRun(int slot) {
-        long previous = previousInBucket[slot];
+        long previous = slots[slot + PREVIOUS_IN_BUCKET];
         boolean continuesRun = previous >= Math.max(oldestSequence, nextSequence - MAX_RUN_GAP)
-                && hasHash(previous, tableIds[slot], keyHashes[slot])
+                && slots[getSlot(previous) + IDENTITY] == slots[slot + IDENTITY]
                 && getChange(previous).hasSameKey(getChange(nextSequence));
-        int previousPosition = continuesRun ? runPositions[getSlot(previous)] : 0;
-        runPositions[slot] = continuesRun ? previousPosition % SHORTCUT_SPACING + 1 : 0;
-        hasSuccessorInRun[slot] = false;
+        long previousPosition = continuesRun ? slots[getSlot(previous) + RUN_POSITION] : 0;
+        slots[slot + RUN_POSITION] = continuesRun ? previousPosition % SHORTCUT_SPACING + 1 : 0;
+        slots[slot + HAS_SUCCESSOR_IN_RUN] = 0;
         if (continuesRun) {
-            hasSuccessorInRun[getSlot(previous)] = true;
-            shortcuts[slot] = previousPosition % SHORTCUT_SPACING == 0 ? previous : shortcuts[getSlot(previous)];
+            slots[getSlot(previous) + HAS_SUCCESSOR_IN_RUN] = 1;
+            slots[slot + SHORTCUT] =
+                    previousPosition % SHORTCUT_SPACING == 0 ? previous : slots[getSlot(previous) + SHORTCUT];
         }
     }
 
     private long findOldestInRun(long newest, long minSequence) {
         long sequence = newest;
         for (int slot = getSlot(sequence);
-                runPositions[slot] > 0 && previousInBucket[slot] >= minSequence;
+                slots[slot + RUN_POSITION] > 0 && slots[slot + PREVIOUS_IN_BUCKET] >= minSequence;
                 slot = getSlot(sequence)) {
-            sequence = shortcuts[slot] >= minSequence ? shortcuts[slot] : previousInBucket[slot];
+            sequence =
+                    slots[slot + SHORTCUT] >= minSequence ? slots[slot + SHORTCUT] : slots[slot + PREVIOUS_IN_BUCKET];
         }
         return sequence;
     }
@@ -253,22 +256,20 @@ final class ChangeRing {
     private long findKey(long startSequence, int tableId, Bytes key, long minSequence) {
         long sequence = findHash(startSequence, tableId, key.hashCode(), minSequence);
         while (sequence != NONE && !getChange(sequence).hasKey(key)) {
-            sequence = findHash(previousInBucket[getSlot(sequence)], tableId, key.hashCode(), minSequence);
+            sequence = findHash(slots[getSlot(sequence) + PREVIOUS_IN_BUCKET], tableId, key.hashCode(), minSequence);
         }
         return sequence;
     }
 
     private long findHash(long startSequence, int tableId, int keyHash, long minSequence) {
-        for (long sequence = startSequence; sequence >= minSequence; sequence = previousInBucket[getSlot(sequence)]) {
-            if (hasHash(sequence, tableId, keyHash)) {
+        long identity = ChangeCursor.combineIdentity(tableId, keyHash);
+        for (long sequence = startSequence;
+                sequence >= minSequence;
+                sequence = slots[getSlot(sequence) + PREVIOUS_IN_BUCKET]) {
+            if (slots[getSlot(sequence) + IDENTITY] == identity) {
                 return sequence;
             }
         }
         return NONE;
-    }
-
-    private boolean hasHash(long sequence, int tableId, int keyHash) {
-        int slot = getSlot(sequence);
-        return keyHashes[slot] == keyHash && tableIds[slot] == tableId;
     }
 }

@@ -3,13 +3,11 @@ package dev.tidemark.commit.sequencer;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.core.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the recent changes of one table by the hash of some columns, so that an equality read does not scan them all.
@@ -26,8 +24,8 @@ final class ColumnIndex {
     private final int[] hashes;
     private final long[] previousInBucket;
     private final BucketHeads buckets;
-    private List<Integer> columns = List.of();
-    private int decodedColumnCount;
+    private final ByteWriter keys = new ByteWriter(64);
+    private int[] columns = {};
     private long oldestEntry = 1;
     private long nextEntry = 1;
 
@@ -48,9 +46,7 @@ final class ColumnIndex {
 
     /** Empties the index, and makes it an index of {@code newColumns}. */
     void reset(List<Integer> newColumns) {
-        columns = newColumns;
-        decodedColumnCount =
-                newColumns.stream().mapToInt(column -> column + 1).max().orElse(0);
+        columns = newColumns.stream().mapToInt(Integer::intValue).toArray();
         firstSequence = Long.MAX_VALUE;
     }
 
@@ -93,16 +89,16 @@ final class ColumnIndex {
 
     private void addChange(long sequence) {
         EncodedChange change = ring.getChange(sequence);
-        Row oldRow = change.readOldColumns(decodedColumnCount);
-        Row newRow = change.readNewColumns(decodedColumnCount);
-        boolean isUnchanged = oldRow != null && newRow != null && Arrays.equals(oldRow.getValues(), newRow.getValues());
-        Bytes oldKey = encodeKey(oldRow);
-        Bytes newKey = isUnchanged ? null : encodeKey(newRow);
-        if (oldKey != null) {
-            addEntry(sequence, oldKey.hashCode());
+        keys.reset();
+        boolean hasOldKey = change.writeOldKey(keys, columns);
+        int oldEnd = keys.getLength();
+        boolean hasNewKey = change.writeNewKey(keys, columns);
+        byte[] array = keys.getArray();
+        if (hasOldKey) {
+            addEntry(sequence, Bytes.computeHash(array, 0, oldEnd));
         }
-        if (newKey != null && !newKey.equals(oldKey)) {
-            addEntry(sequence, newKey.hashCode());
+        if (hasNewKey && !(hasOldKey && Arrays.equals(array, 0, oldEnd, array, oldEnd, keys.getLength()))) {
+            addEntry(sequence, Bytes.computeHash(array, oldEnd, keys.getLength() - oldEnd));
         }
     }
 
@@ -115,10 +111,6 @@ final class ColumnIndex {
         sequences[slot] = sequence;
         hashes[slot] = hash;
         previousInBucket[slot] = buckets.replaceNewest(hash, nextEntry++);
-    }
-
-    private @Nullable Bytes encodeKey(@Nullable Row row) {
-        return row == null ? null : KeyCodec.encodeColumns(row, columns);
     }
 
     private int getSlot(long entry) {

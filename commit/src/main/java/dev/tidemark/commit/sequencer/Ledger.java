@@ -91,7 +91,11 @@ final class Ledger {
                 // A read at an earlier timestamp does not see the row, even if it sees the changes of some
                 // transactions.
                 for (; markedCount <= index; markedCount++) {
-                    markTransactionId(transactions.get(markedCount).idHash(), timestamp);
+                    int idHash = transactions.get(markedCount).idHash();
+                    if (markedCount == index
+                            || idHash != transactions.get(markedCount + 1).idHash()) {
+                        markTransactionId(idHash, timestamp);
+                    }
                 }
             }
             timestamps.add(timestamp);

@@ -103,7 +103,7 @@ final class RowFolder {
         if (staleRows.isEmpty()) {
             return effect;
         }
-        EffectBuilder builder = new EffectBuilder(StatementOutput.decode(effect.output()));
+        EffectBuilder builder = new EffectBuilder();
         if (selection instanceof Selection.ByCondition) {
             builder.retainCurrentRows(effect);
         }
@@ -204,22 +204,18 @@ final class RowFolder {
                 ownVersions.put(new TableKey(tableId, stale.key()), Optional.ofNullable(row));
             }
         }
-        return builder.build();
+        return builder.build(plan);
     }
 
     /** Collects the new effect of one statement. */
     private final class EffectBuilder {
-        private final StatementOutput previousOutput;
         private final ByteWriter changes = new ByteWriter(256);
         private final List<Update> resultRows = new ArrayList<>(1);
         private long rowCount;
 
-        EffectBuilder(StatementOutput previousOutput) {
-            this.previousOutput = previousOutput;
-        }
-
         /** Copies the changes and the result rows that {@code effect} has for rows that are not stale. */
         void retainCurrentRows(EncodedEffect effect) {
+            List<Update> previousRows = StatementOutput.decode(effect.output()).rows();
             int index = 0;
             for (ChangeCursor cursor = new ChangeCursor(effect.changes()); cursor.advance(); index++) {
                 if (tail.findNewestChange(
@@ -227,8 +223,8 @@ final class RowFolder {
                         == null) {
                     cursor.copyWithHeader(changes);
                     rowCount++;
-                    if (!previousOutput.rows().isEmpty()) {
-                        resultRows.add(previousOutput.rows().get(index));
+                    if (!previousRows.isEmpty()) {
+                        resultRows.add(previousRows.get(index));
                     }
                 }
             }
@@ -250,10 +246,10 @@ final class RowFolder {
             }
         }
 
-        EncodedEffect build() {
+        EncodedEffect build(InPlacePlan plan) {
             return new EncodedEffect(
                     Bytes.wrap(changes.toByteArray()),
-                    new StatementOutput(rowCount, resultRows, false, previousOutput.resultTypeHash()).encode());
+                    plan.createOutput(rowCount, resultRows).encode());
         }
     }
 }

@@ -41,6 +41,9 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     private static final int MAX_UNANSWERED_REQUEST_COUNT = 65_536;
     private static final int MAX_REQUESTS_PER_POLL = 256;
+    /** While the log is busy, the thread orders about this many requests per wake-up, which costs as much as ordering one. */
+    private static final int REQUESTS_PER_WAKE_UP = 8;
+
     private static final long IDLE_PARK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RESERVATION_PARK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long NOT_LEADING = -1;
@@ -149,10 +152,16 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                     MAX_UNANSWERED_REQUEST_COUNT + " commits are already waiting for the log")));
         }
         CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
-        unansweredCount.incrementAndGet();
+        int count = unansweredCount.incrementAndGet();
         recipient.whenComplete((_, _) -> unansweredCount.decrementAndGet());
         submissions.add(new Submission(request, recipient));
-        LockSupport.unpark(thread);
+        // If no entry can be appended now, the end of one in flight will wake the thread.
+        Epoch current = epoch;
+        if (current == null
+                || current.entriesInFlight().get() < MAX_ENTRIES_IN_FLIGHT
+                || count % REQUESTS_PER_WAKE_UP == 0) {
+            LockSupport.unpark(thread);
+        }
         return recipient;
     }
 
