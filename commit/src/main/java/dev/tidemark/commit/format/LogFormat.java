@@ -23,12 +23,17 @@ public final class LogFormat {
 
     private LogFormat() {}
 
-    /** Starts a {@link PartitionRecord.Changes}. The caller appends {@code changeCount} results of {@link EncodedChange#write}. */
-    public static void startChanges(ByteWriter section, int tableId, long timestamp, int changeCount) {
+    /** Writes the leading bytes that the {@link PartitionRecord.Changes} of one table and transaction have in every partition. */
+    public static void writeChangesHeader(ByteWriter header, int tableId, long timestamp) {
+        header.writeRaw(CHANGES_PREFIX, 0, CHANGES_PREFIX.length);
+        header.writeSigned(tableId);
+        header.writeSigned(timestamp);
+    }
+
+    /** Starts the record that has {@code header}. The caller appends {@code changeCount} results of {@link EncodedChange#write}. */
+    public static void startChanges(ByteWriter section, ByteWriter header, int changeCount) {
         writeVersionIfEmpty(section);
-        section.writeRaw(CHANGES_PREFIX, 0, CHANGES_PREFIX.length);
-        section.writeSigned(tableId);
-        section.writeSigned(timestamp);
+        section.writeRaw(header.getArray(), 0, header.getLength());
         section.writeUnsigned(changeCount);
     }
 

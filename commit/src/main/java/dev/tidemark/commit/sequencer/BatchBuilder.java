@@ -24,6 +24,7 @@ final class BatchBuilder {
 
     private final TimestampClock clock;
     private final ByteWriter control = new ByteWriter(64);
+    private final ByteWriter header = new ByteWriter(32);
     private final List<ByteWriter> sections = new ArrayList<>();
     private List<Batch.Reply> replies = new ArrayList<>();
     private long previousTimestamp;
@@ -87,7 +88,8 @@ final class BatchBuilder {
     void addOutcome(long timestamp, RowChange insertion, int partitionCount) {
         ByteWriter section = getSection(Topology.getPartition(insertion.key(), partitionCount));
         sectionBytes -= section.getLength();
-        LogFormat.startChanges(section, SystemTables.OUTCOMES.id(), timestamp, 1);
+        prepareHeader(SystemTables.OUTCOMES.id(), timestamp);
+        LogFormat.startChanges(section, header, 1);
         EncodedChange.write(section, insertion);
         sectionBytes += section.getLength();
     }
@@ -114,6 +116,7 @@ final class BatchBuilder {
 
     /** Adds the changes of {@code tableId}, and returns the next higher id of a table in {@code changes}, or {@link #NO_TABLE}. */
     private int addTableChanges(long timestamp, int tableId, ChangeCursor changes, int partitionCount) {
+        prepareHeader(tableId, timestamp);
         int nextTableId = NO_TABLE;
         for (changes.rewind(); changes.advance(); ) {
             if (changes.getTableId() == tableId) {
@@ -128,7 +131,7 @@ final class BatchBuilder {
                 ByteWriter section = getSection(partition);
                 sectionBytes -= section.getLength();
                 if (changeCounts[partition] > 0) {
-                    LogFormat.startChanges(section, tableId, timestamp, changeCounts[partition]);
+                    LogFormat.startChanges(section, header, changeCounts[partition]);
                     changeCounts[partition] = 0;
                 }
                 changes.copyChange(section);
@@ -136,6 +139,11 @@ final class BatchBuilder {
             }
         }
         return nextTableId;
+    }
+
+    private void prepareHeader(int tableId, long timestamp) {
+        header.reset();
+        LogFormat.writeChangesHeader(header, tableId, timestamp);
     }
 
     private static int findLowestTableId(ChangeCursor changes) {
