@@ -41,7 +41,7 @@ import java.util.function.Function;
  */
 final class RequestRecorder implements Transport, LeaderCaller {
     private static final int LAG_MILLIS = 15;
-    private static final int PARTITION_COUNT = 96;
+    private static final int PARTITION_COUNT = 48;
     private static final long MAX_TAIL_BYTES = 128 << 20;
     private static final NodeAddress ADDRESS = new NodeAddress("worker", 1);
     private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, false, (_, _) -> List.of());
