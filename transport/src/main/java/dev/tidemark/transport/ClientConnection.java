@@ -43,12 +43,17 @@ final class ClientConnection {
     private final EventLoop eventLoop;
     private final LongAdder sentBytes;
     private final Inbox<Call<?, ?>> inbox;
+    private final CallBatcher batcher;
     private final ArrayDeque<Call<?, ?>> unsentCalls = new ArrayDeque<>();
     private final Long2ObjectOpenHashMap<Call<?, ?>> sentCalls = new Long2ObjectOpenHashMap<>();
 
     private @Nullable Channel channel;
     private @Nullable FrameWriter frames;
     private boolean resolving;
+
+    /** Calls to a loopback address are not batched, because its packets are cheap. */
+    private boolean isLoopback;
+
     private long nextCallId;
     private long nextConnectNanos = System.nanoTime();
     private String closeReason = "";
@@ -67,6 +72,7 @@ final class ClientConnection {
         this.eventLoop = eventLoop;
         this.sentBytes = sentBytes;
         this.inbox = new Inbox<>(eventLoop, this::acceptCalls);
+        this.batcher = new CallBatcher(eventLoop, this::writeCalls);
         this.bootstrap = template.clone(eventLoop)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TCP_CONNECT_TIMEOUT_MILLIS)
                 .handler(new ChannelInitializer<>() {
@@ -95,8 +101,10 @@ final class ClientConnection {
             (hasCapacity ? unsentCalls : refusedCalls).add(call);
         }
         refusedCalls.forEach(refused -> refused.fail(MAX_PENDING_CALLS + " calls are already pending", false));
-        if (channel != null) {
+        if (channel != null && isLoopback) {
             writeCalls();
+        } else if (channel != null) {
+            batcher.requestWrite(unsentCalls.size(), sentCalls.size());
         } else if (System.nanoTime() - nextConnectNanos < 0) {
             failPendingCalls();
         } else if (!resolving && !unsentCalls.isEmpty()) {
@@ -143,6 +151,7 @@ final class ClientConnection {
             failPendingCalls();
             return;
         }
+        isLoopback = address.getAddress().isLoopbackAddress();
         ChannelFuture connecting = bootstrap.connect(address);
         Channel created = connecting.channel();
         channel = created;
