@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,15 +35,21 @@ class ReleaseCompatibilityTest {
     void opensTheFilesOfARelease(Path archive) throws Exception {
         CommandResult.run(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()))
                 .getSuccessfulOutput();
+        boolean isFirstRelease = archive.endsWith("0.1.0.tar.gz");
+        ThrowingConsumer<Connection> verifier =
+                isFirstRelease ? SampleDatabase::verifyFirstRelease : SampleDatabase::verify;
         try (TestCluster cluster = startOnDataDirectory();
                 Connection connection = cluster.connect()) {
-            SampleDatabase.verify(connection);
+            verifier.accept(connection);
+            if (!isFirstRelease) {
+                SampleDatabase.verifyOutcomes(connection);
+            }
         }
         try (TestCluster cluster = TestCluster.start(1);
                 Connection connection = cluster.connect()) {
             BackupTest.runBackupCommand("restore", directory.resolve("backup"), cluster)
                     .getSuccessfulOutput();
-            SampleDatabase.verify(connection);
+            verifier.accept(connection);
         }
     }
 
