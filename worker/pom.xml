@@ -25,7 +25,6 @@
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -17,28 +17,39 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.PhaseTimer;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
+import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.RocksStore;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Measures one replica with two indexes and an accumulation through a staged load, an index scan of half of the rows,
- * their staged deletion and single-row updates. It prints process CPU time per row. See docs/storage.md.
+ * Measures one replica with two indexes and an accumulation through loads, reads, updates and repeated sweeps, and checks the
+ * answers. It prints process CPU time per row or request in nanoseconds, and stored bytes per row. See docs/storage.md.
  */
 public final class ReplicaBenchmark {
     /** One partition of 12 in a table of 10 million rows. */
     private static final int ROW_COUNT = 840_000;
 
+    private static final int HALF = ROW_COUNT / 2;
     private static final int CHUNK_ROWS = 500;
     private static final int UPDATE_COUNT = 200_000;
-    private static final int ROUND_COUNT = 5;
+    private static final int LOOK_UP_COUNT = 300_000;
+    private static final int REPEATED_SWEEP_COUNT = 10;
+    private static final int REPEATED_SWEEP_ROWS = 40_000;
+    private static final int EMPTY_SCAN_COUNT = 20_000;
+    private static final int ROUND_COUNT = 2;
     private static final TableDefinition ITEMS = TestSchema.defineItems(
             TestSchema.ITEM_COLUMNS,
             List.of(
@@ -48,6 +59,7 @@ public final class ReplicaBenchmark {
                     TestSchema.FIRST_FREE_ID + 2, TestSchema.AMOUNT_BY_CATEGORY)));
 
     private final TestLog log = new TestLog(1);
+    private final PhaseTimer timer = new PhaseTimer();
     private final TestReplica replica;
 
     private ReplicaBenchmark(TestReplica replica) {
@@ -64,28 +76,71 @@ public final class ReplicaBenchmark {
     }
 
     private String runPhases() throws Exception {
-        PhaseTimer timer = new PhaseTimer();
         log.appendEntry(TestSchema.createCatalogChange(ITEMS));
-        appendStage(ROW_COUNT, 1);
+        appendStage(0, ROW_COUNT, 1);
         timer.measurePhase("load", ROW_COUNT, () -> log.applyTo(replica.getReplica()));
-        timer.measurePhase("merge", ROW_COUNT, this::mergeLayers);
-        int half = ROW_COUNT / 2;
-        var olderHalf = new KeyCondition.Range(List.of(AMOUNT), Bytes.EMPTY, KeyCodec.encode((long) half));
-        timer.measurePhase("index-scan", half, () -> verifyRowCount(olderHalf, half));
+        timer.measurePhase("load-merge", ROW_COUNT, this::mergeLayers);
+        timer.addFigure("bytes", replica.getReplica().getDirectory().getByteCount() / ROW_COUNT);
+        timer.measurePhase("first-scan", ROW_COUNT, () -> verifyRowCount(KeyCondition.ALL, ROW_COUNT));
         timer.measurePhase("scan", ROW_COUNT, () -> verifyRowCount(KeyCondition.ALL, ROW_COUNT));
-        appendStage(half, -1);
-        timer.measurePhase("sweep", half, () -> log.applyTo(replica.getReplica()));
-        timer.measurePhase("merge", half, this::mergeLayers);
+        timer.measurePhase("index-scan", HALF, () -> verifyRowCount(selectAmounts(0, HALF), HALF));
+        measureLookUps("get", TestSchema.ID, id -> id, 1);
+        measureLookUps("miss", TestSchema.LABEL, id -> createLabel(id) + "x", 0);
+        measureLookUps("index-get", TestSchema.LABEL, ReplicaBenchmark::createLabel, 1);
+        appendStage(0, HALF, -1);
+        timer.measurePhase("sweep", HALF, () -> log.applyTo(replica.getReplica()));
+        timer.measurePhase("sweep-merge", HALF, this::mergeLayers);
+        timer.measurePhase("scan-after-sweep", HALF, () -> verifyRowCount(KeyCondition.ALL, HALF));
         appendUpdates();
         timer.measurePhase("update", UPDATE_COUNT, () -> log.applyTo(replica.getReplica()));
-        timer.measurePhase("flush", UPDATE_COUNT, this::mergeLayers);
-        verifyRowCount(KeyCondition.ALL, half);
+        timer.measurePhase("update-merge", UPDATE_COUNT, this::mergeLayers);
+        measureRepeatedSweeps();
         return timer.getReport();
     }
 
-    private void appendStage(int rowCount, long diff) {
+    private void measureLookUps(String name, int column, LongFunction<Object> createValue, int expectedCount)
+            throws Exception {
+        timer.measurePhase(
+                name,
+                LOOK_UP_COUNT,
+                () -> new Random(1)
+                        .longs(LOOK_UP_COUNT, 0, ROW_COUNT)
+                        .mapToObj(id ->
+                                new KeyCondition.Equal(List.of(column), Set.of(KeyCodec.encode(createValue.apply(id)))))
+                        .forEach(condition -> verifyRowCount(condition, expectedCount)));
+    }
+
+    /** Each round inserts new rows and deletes those of the previous round, which it finds behind all earlier tombstones. */
+    private void measureRepeatedSweeps() throws Exception {
+        timer.measurePhase("repeated-sweep", REPEATED_SWEEP_COUNT * REPEATED_SWEEP_ROWS, () -> {
+            for (long round = 0; round < REPEATED_SWEEP_COUNT; round++) {
+                long start = ROW_COUNT + round * REPEATED_SWEEP_ROWS;
+                appendStage(start, start + REPEATED_SWEEP_ROWS, 1);
+                mergeLayers();
+                for (int scan = 0; scan < 4; scan++) {
+                    verifyRowCount(selectAmounts(ROW_COUNT, start + 1), 1);
+                }
+                verifyRowCount(selectAmounts(ROW_COUNT, Long.MAX_VALUE), REPEATED_SWEEP_ROWS);
+                appendStage(start, start + REPEATED_SWEEP_ROWS, -1);
+                mergeLayers();
+            }
+        });
+        timer.measurePhase("empty-scan", EMPTY_SCAN_COUNT, () -> {
+            for (int scan = 0; scan < EMPTY_SCAN_COUNT; scan++) {
+                verifyRowCount(selectAmounts(ROW_COUNT, Long.MAX_VALUE), 0);
+            }
+        });
+        verifyRowCount(KeyCondition.ALL, HALF);
+        timer.addFigure("final-bytes", replica.getReplica().getDirectory().getByteCount() / HALF);
+    }
+
+    private static KeyCondition selectAmounts(long lower, long upper) {
+        return new KeyCondition.Range(List.of(AMOUNT), KeyCodec.encode(lower), KeyCodec.encode(upper));
+    }
+
+    private void appendStage(long fromId, long toId, long diff) {
         long stageId = log.getNextTimestamp();
-        for (long start = 0; start < rowCount; start += CHUNK_ROWS) {
+        for (long start = fromId; start < toId; start += CHUNK_ROWS) {
             LongStream ids = LongStream.range(start, start + CHUNK_ROWS);
             log.addChunk(
                     stageId,
@@ -97,11 +152,10 @@ public final class ReplicaBenchmark {
     }
 
     private void appendUpdates() {
-        Random random = new Random();
+        Random random = new Random(1);
         Map<Long, Integer> versions = new HashMap<>();
         for (int count = 0; count < UPDATE_COUNT; count++) {
-            long id =
-                    ROW_COUNT / 2 + (long) Math.pow(ROW_COUNT / 2.0, random.nextDouble()) * 1_000_003 % (ROW_COUNT / 2);
+            long id = HALF + (long) Math.pow(HALF, random.nextDouble()) * 1_000_003 % HALF;
             int version = versions.merge(id, 1, Integer::sum);
             log.addChanges(
                     ITEMS_ID,
@@ -111,7 +165,11 @@ public final class ReplicaBenchmark {
     }
 
     private static Row createRow(long id, int version) {
-        return Row.of(id, (id + version) % 500, id, Long.toString(id * 1_000_003 % 30_000_000));
+        return Row.of(id, (id + version) % 500, id, createLabel(id));
+    }
+
+    private static String createLabel(long id) {
+        return Long.toString(id * 1_000_003 % 30_000_000);
     }
 
     private void verifyRowCount(KeyCondition condition, long expectedCount) {
@@ -129,12 +187,24 @@ public final class ReplicaBenchmark {
         Verify.verify(rowCount == expectedCount, "read %s rows; expected %s", rowCount, expectedCount);
     }
 
-    private void mergeLayers() {
-        replica.getReplica().writeCheckpoint();
-        for (Keyspace keyspace : replica.getReplica().getKeyspaces()) {
-            Stream.generate(() -> keyspace.planCompaction(Horizon.INITIAL))
+    /** Advances {@code since} to the present, runs the merges that are then due, and deletes their inputs. */
+    private void mergeLayers() throws IOException {
+        PartitionReplica partition = replica.getReplica();
+        Horizon horizon = new Horizon(log.getLastTimestamp(), 0);
+        log.appendEntry(new ControlRecord.RetentionAdvanced(horizon.since(), 0));
+        log.applyTo(partition);
+        log.truncate(log.getLastTimestamp());
+        partition.writeCheckpoint();
+        for (Keyspace keyspace : partition.getKeyspaces()) {
+            Stream.generate(() -> keyspace.planCompaction(horizon, horizon.since()))
                     .takeWhile(Objects::nonNull)
                     .forEach(merge -> merge.run(_ -> {}));
+        }
+        partition.writeCheckpoint();
+        partition.getDirectory().deleteUnpinnedRuns();
+        RocksStore rocksStore = partition.getDirectory().findRocksStore();
+        while (rocksStore != null && rocksStore.isCompacting()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
         }
     }
 }
