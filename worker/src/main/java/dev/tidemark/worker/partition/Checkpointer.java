@@ -5,7 +5,6 @@ import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.Memtable;
-import dev.tidemark.worker.store.RocksStore;
 import dev.tidemark.worker.store.Run;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -175,10 +174,6 @@ final class Checkpointer {
     private void publishManifest(Manifest manifest) throws IOException {
         for (long runId : manifest.collectRunIds()) {
             Objects.requireNonNull(tasks.directory().findRun(runId)).sync();
-        }
-        RocksStore rocksStore = tasks.directory().findRocksStore();
-        if (rocksStore != null) {
-            rocksStore.flush();
         }
         Manifest.getFile(tasks.directory().getPath()).write(manifest);
         durableManifest = manifest;

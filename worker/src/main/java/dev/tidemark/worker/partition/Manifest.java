@@ -7,7 +7,6 @@ import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.RecordFile;
-import dev.tidemark.worker.store.RocksLayer;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import dev.tidemark.worker.store.RunLayer;
@@ -16,7 +15,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -37,21 +35,15 @@ public record Manifest(
     /** The layers of a keyspace, newest first. */
     public record KeyspaceEntry(long completeSince, List<LayerEntry> layers) {}
 
-    /** A {@link DeltaLayer} or a {@link RunLayer}; or, without runs, a {@link RocksLayer} whose id is {@code minTimestamp}. */
+    /** A {@link DeltaLayer} or a {@link RunLayer}. */
     public record LayerEntry(boolean isDelta, long minTimestamp, long maxTimestamp, List<Long> runIds) {
         static LayerEntry describeLayer(Layer layer) {
-            if (layer instanceof RocksLayer base) {
-                return new LayerEntry(false, base.familyId(), base.maxTimestamp(), List.of());
-            }
             List<Long> runIds = layer.getRuns().stream().map(Run::getId).toList();
             return new LayerEntry(
                     layer instanceof DeltaLayer, layer.getMinTimestamp(), layer.getMaxTimestamp(), runIds);
         }
 
         Layer openLayer(RunDirectory directory, KeyspaceOptions options) {
-            if (runIds.isEmpty()) {
-                return Objects.requireNonNull(directory.findRocksStore()).openLayer(minTimestamp, maxTimestamp);
-            }
             List<Run> runs = runIds.stream().map(directory::openRun).toList();
             return isDelta
                     ? new DeltaLayer(runs, options, maxTimestamp)

@@ -184,16 +184,12 @@ public final class PartitionReplica implements AutoCloseable {
             if (pin == null) {
                 return;
             }
-            // A build reads the rows at a fixed timestamp, which RocksDB must not pass.
-            long durableSince = getKeyspaces().stream().anyMatch(Keyspace::isBuilding)
-                    ? -1
-                    : getDurableManifest().horizon().since();
             MergePacer pacer = tasks.pools().mergePacer;
             for (Keyspace keyspace : getKeyspaces()) {
                 if (keyspace.needsUnpacedMerges()) {
                     pacer.suspend();
                 }
-                Keyspace.Compaction compaction = keyspace.planCompaction(horizon, durableSince);
+                Keyspace.Compaction compaction = keyspace.planCompaction(horizon);
                 if (compaction != null) {
                     tasks.execute(
                             tasks.pools().getMergePool(compaction.inputBytes()), () -> compaction.run(pacer::pause));

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class Keyspace {
     private static final int MAX_STORED_LAYER_COUNT = 256;
     private static final int MAX_PACED_LAYER_COUNT = 12;
-    private static final int MAX_RECENT_LAYER_COUNT = 16;
 
     private final RunDirectory directory;
     private final KeyspaceOptions options;
@@ -188,33 +186,6 @@ public final class Keyspace {
                 : createCompaction(inputs, endsWithOldest && inputs.getLast() == stored.getLast(), horizon);
     }
 
-    /** Like {@link #planCompaction(Horizon)}, but moves the layers that end at or before {@code durableSince} to RocksDB. */
-    public synchronized @Nullable Compaction planCompaction(Horizon horizon, long durableSince) {
-        RocksStore store = directory.findRocksStore();
-        if (store == null
-                || !(options.kind() instanceof ValueKind.Replacing)
-                || options.retention() != KeyspaceOptions.Retention.VISIBLE_VERSIONS) {
-            return planCompaction(horizon);
-        }
-        List<Layer> stored = getStoredLayers();
-        if (dropped || stored.isEmpty() || !mergingLayers.isEmpty()) {
-            return null;
-        }
-        RocksLayer base = stored.getLast() instanceof RocksLayer oldest ? oldest : null;
-        List<Layer> recent = stored.subList(0, stored.size() - (base == null ? 0 : 1));
-        List<Layer> expired = recent.stream()
-                .dropWhile(layer -> layer.getMaxTimestamp() > durableSince)
-                .toList();
-        if (expired.isEmpty()) {
-            return recent.size() < MAX_RECENT_LAYER_COUNT
-                    ? null
-                    : createCompaction(recent.subList(0, MAX_RECENT_LAYER_COUNT / 2), false, horizon);
-        }
-        List<Layer> inputs = stored.subList(recent.size() - expired.size(), stored.size());
-        return createCompaction(
-                inputs, expired.stream().mapToLong(Layer::getByteCount).sum(), _ -> store.applyLayers(expired, base));
-    }
-
     /** Returns whether reads visit so many layers that merges should run at full speed. */
     public boolean needsUnpacedMerges() {
         return hasMoreLayersThan(MAX_PACED_LAYER_COUNT);
@@ -246,21 +217,15 @@ public final class Keyspace {
     }
 
     private Compaction createCompaction(List<Layer> inputs, boolean includesOldest, Horizon horizon) {
-        return createCompaction(
-                inputs,
-                inputs.stream().mapToLong(Layer::getByteCount).sum(),
-                pacer -> new LayerMerger(directory, options, horizon, pacer).merge(inputs, includesOldest));
-    }
-
-    private Compaction createCompaction(List<Layer> inputs, long inputBytes, Function<IntConsumer, Layer> merge) {
         mergingLayers.addAll(inputs);
         List<Run> inputRuns = inputs.stream()
                 .flatMap(layer -> layer.getRuns().stream())
                 .map(Run::retain)
                 .toList();
-        return new Compaction(inputBytes, pacer -> {
+        return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), pacer -> {
             if (!dropped) {
-                replaceLayers(inputs, merge.apply(pacer));
+                replaceLayers(
+                        inputs, new LayerMerger(directory, options, horizon, pacer).merge(inputs, includesOldest));
             }
             directory.release(inputRuns);
         });
@@ -283,7 +248,7 @@ public final class Keyspace {
         }
     }
 
-    private synchronized void replaceLayers(List<Layer> inputs, @Nullable Layer output) {
+    private synchronized void replaceLayers(List<Layer> inputs, @Nullable RunLayer output) {
         inputs.forEach(mergingLayers::remove);
         boolean keepsOutput = output != null && output.getEntryCount() > 0 && !dropped;
         if (!dropped) {

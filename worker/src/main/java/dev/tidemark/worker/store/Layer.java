@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The versions that a keyspace received in one range of time. Any thread may read a layer. */
-public sealed interface Layer permits Memtable, RunLayer, DeltaLayer, RocksLayer {
+public sealed interface Layer permits Memtable, RunLayer, DeltaLayer {
     /** Returns a lower bound of the timestamps at which the layer's versions were written. */
     long getMinTimestamp();
 

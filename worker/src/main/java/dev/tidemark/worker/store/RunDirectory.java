@@ -36,7 +36,6 @@ public final class RunDirectory implements AutoCloseable {
     private static final long CLOSE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Path path;
-    private final @Nullable RocksStore rocksStore;
     private final LongSupplier maxHeapBytes;
     private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong lastId = new AtomicLong();
@@ -54,7 +53,6 @@ public final class RunDirectory implements AutoCloseable {
 
         @Override
         public void close() {
-            RocksStore.closeIterators();
             holderCount.decrementAndGet();
         }
     }
@@ -67,7 +65,6 @@ public final class RunDirectory implements AutoCloseable {
     public RunDirectory(Path path, Set<Long> retainedIds, LongSupplier maxHeapBytes) throws IOException {
         this.path = path;
         this.maxHeapBytes = maxHeapBytes;
-        this.rocksStore = RocksStore.openIfEnabled(path.resolve("rocksdb"));
         Set<Path> retainedFiles = retainedIds.stream().map(this::getFile).collect(Collectors.toSet());
         try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*" + SUFFIX)) {
             for (Path file : files) {
@@ -81,10 +78,6 @@ public final class RunDirectory implements AutoCloseable {
 
     public static Path getFile(Path directory, long runId) {
         return directory.resolve(runId + SUFFIX);
-    }
-
-    public @Nullable RocksStore findRocksStore() {
-        return rocksStore;
     }
 
     public Path getPath() {
@@ -132,8 +125,7 @@ public final class RunDirectory implements AutoCloseable {
     }
 
     public long getByteCount() {
-        return runs.values().stream().mapToLong(Run::getByteCount).sum()
-                + (rocksStore == null || closed ? 0 : rocksStore.getByteCount());
+        return runs.values().stream().mapToLong(Run::getByteCount).sum();
     }
 
     /** Removes and returns the released runs. A checkpoint that is captured afterwards lists none of them. */
@@ -175,9 +167,6 @@ public final class RunDirectory implements AutoCloseable {
         synchronized (this) {
             runs.values().forEach(Run::freeMemory);
             runs.clear();
-            if (rocksStore != null) {
-                rocksStore.close();
-            }
         }
     }
 

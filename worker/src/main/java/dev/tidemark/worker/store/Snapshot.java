@@ -62,9 +62,6 @@ public final class Snapshot {
             if (layer instanceof Memtable memtable) {
                 start = selectLaterKey(start, memtable.findEarlierKey(upperKey));
             }
-            if (layer instanceof RocksLayer base) {
-                start = selectLaterKey(start, base.findEarlierKey(upperKey));
-            }
             for (Run run : layer.getRuns()) {
                 start = selectLaterKey(start, new RunCursor(run).findEarlierKey(upperKey));
             }
@@ -74,14 +71,11 @@ public final class Snapshot {
 
     /** Estimates the number of keys in a range from the block indexes. It ignores the memtables, whose size is bounded. */
     public long estimateKeyCount(byte[] lowerKey, byte[] upperKey) {
-        long baseCount = layers.getLast() instanceof RocksLayer base ? base.estimateKeyCount(lowerKey, upperKey) : 0;
-        return baseCount
-                + layers.stream()
-                        .flatMap(layer -> layer instanceof RunLayer stored
-                                ? Stream.of(stored.newest())
-                                : layer.getRuns().stream())
-                        .mapToLong(run -> new RunCursor(run).estimateKeyCount(lowerKey, upperKey))
-                        .sum();
+        return layers.stream()
+                .flatMap(layer ->
+                        layer instanceof RunLayer stored ? Stream.of(stored.newest()) : layer.getRuns().stream())
+                .mapToLong(run -> new RunCursor(run).estimateKeyCount(lowerKey, upperKey))
+                .sum();
     }
 
     /** Returns the value of {@code key} in the layers from {@code firstLayerIndex} on. */

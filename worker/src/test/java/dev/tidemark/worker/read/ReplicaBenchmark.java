@@ -20,7 +20,6 @@ import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
-import dev.tidemark.worker.store.RocksStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +28,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -196,15 +194,11 @@ public final class ReplicaBenchmark {
         log.truncate(log.getLastTimestamp());
         partition.writeCheckpoint();
         for (Keyspace keyspace : partition.getKeyspaces()) {
-            Stream.generate(() -> keyspace.planCompaction(horizon, horizon.since()))
+            Stream.generate(() -> keyspace.planCompaction(horizon))
                     .takeWhile(Objects::nonNull)
                     .forEach(merge -> merge.run(_ -> {}));
         }
         partition.writeCheckpoint();
         partition.getDirectory().deleteUnpinnedRuns();
-        RocksStore rocksStore = partition.getDirectory().findRocksStore();
-        while (rocksStore != null && rocksStore.isCompacting()) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
-        }
     }
 }
