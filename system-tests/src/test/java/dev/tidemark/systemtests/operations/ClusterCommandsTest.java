@@ -1,6 +1,7 @@
 package dev.tidemark.systemtests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,13 +9,18 @@ import dev.tidemark.server.admin.NodeSummary;
 import dev.tidemark.server.local.Layout;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.node.NodeStatus;
+import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ClusterCommandsTest {
@@ -99,8 +105,13 @@ class ClusterCommandsTest {
             assertThat(sendGet(cluster, 1, "/health").statusCode()).isEqualTo(200);
             assertThat(cluster.runClusterCommand("top", "--count", 1).getSuccessfulOutput())
                     .contains("log(leader)", "sequencer.transactions /s");
-            assertThat(sendGet(cluster, 2, "/metrics").body())
-                    .contains("tidemark_sequencer_folds_total", "tidemark_log_size_bytes");
+            try (Connection connection = cluster.connect()) {
+                assertThatThrownBy(() -> Queries.executeAll(connection, "SELECT 1 / 0"))
+                        .hasMessageContaining("division by zero");
+            }
+            assertThat(sendGet(cluster, 1, "/metrics").body()
+                            + sendGet(cluster, 2, "/metrics").body())
+                    .contains(listDocumentedMetrics());
             load.stopAndVerify();
             cluster.killNodes(2);
             TestCluster.waitUntil(
@@ -108,6 +119,22 @@ class ClusterCommandsTest {
                     () -> cluster.describeNodes().getFirst().state() == NodeStatus.State.STARTING);
             assertThat(sendGet(cluster, 1, "/health").statusCode()).isEqualTo(503);
         }
+    }
+
+    /** Returns the names in the first column of the manual's table of metrics. */
+    private static List<String> listDocumentedMetrics() throws IOException {
+        List<String> names =
+                Files.readAllLines(Path.of(System.getProperty("tidemark.home"), "docs", "operations.md")).stream()
+                        .dropWhile(line -> !line.startsWith("| Metric"))
+                        .skip(1)
+                        .takeWhile(line -> line.startsWith("|"))
+                        .flatMap(line -> Pattern.compile("`(\\w+)`")
+                                .matcher(line.substring(0, line.indexOf('|', 1)))
+                                .results())
+                        .map(match -> "tidemark_" + match.group(1))
+                        .toList();
+        assertThat(names).contains("tidemark_sequencer_folds_total", "tidemark_log_size_bytes");
+        return names;
     }
 
     private static JsonNode readStatus(TestCluster cluster) throws Exception {
