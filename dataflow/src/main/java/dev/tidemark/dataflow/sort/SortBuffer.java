@@ -63,6 +63,9 @@ final class SortBuffer {
 
     /** Sorts a range of {@code references} whose entries have the same content before {@code digitIndex}. */
     private void sortRange(long[] references, int fromIndex, int toIndex, int digitIndex) {
+        if (isSorted(references, fromIndex, toIndex)) {
+            return;
+        }
         if (digitIndex > MAX_DIGIT_INDEX
                 || resolveReference(references[fromIndex], left).getContentLength() <= digitIndex) {
             LongArrays.quickSort(
@@ -85,6 +88,17 @@ final class SortBuffer {
                 sortRange(references, start, end, digitIndex + DIGIT_BYTES);
             }
         }
+    }
+
+    /** Ties keep the order of addition, so a range of equal keys is usually sorted already. */
+    private boolean isSorted(long[] references, int fromIndex, int toIndex) {
+        for (int index = fromIndex + 1; index < toIndex; index++) {
+            if (resolveReference(references[index - 1], left).compareContent(resolveReference(references[index], right))
+                    > 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private EncodedEntry resolveReference(long reference, EncodedEntry view) {

@@ -78,6 +78,10 @@ public final class TopRowBuffer {
         cutoffKey = candidates.getLast().sortKey();
     }
 
+    public int getRowCount() {
+        return candidates.size();
+    }
+
     /** Returns the encoded size of the rows that are kept. */
     public long getSizeBytes() {
         return sizeBytes;

@@ -68,7 +68,7 @@ final class Page {
     }
 
     boolean isFull() {
-        return byteCount + (topRows == null ? 0 : topRows.getSizeBytes()) >= MAX_BYTES
+        return byteCount + measureTopRows() >= MAX_BYTES
                 || (accumulator != null && accumulator.getGroupCount() >= MAX_GROUP_COUNT);
     }
 
@@ -146,6 +146,10 @@ final class Page {
             timestamps.add(timestamp);
         }
         byteCount += measureRow(row);
+    }
+
+    private long measureTopRows() {
+        return topRows == null ? 0 : Math.max(topRows.getSizeBytes(), (long) MIN_ROW_BYTES * topRows.getRowCount());
     }
 
     private static int measureRow(Row row) {
