@@ -47,8 +47,10 @@ public final class Row {
         return (Long) Objects.requireNonNull(get(index));
     }
 
+    /** Returns the number of columns, without decoding them. */
     public int getWidth() {
-        return getValues().length;
+        @Nullable Object[] decoded = values;
+        return decoded != null ? decoded.length : ValueCodec.decodeWidth(getEncoded());
     }
 
     /** Returns the backing array, which the caller must not modify. */

@@ -122,6 +122,9 @@ public class FakeDatabase implements Environment, DataSource {
             return readStoredAccumulation(spec.tableId(), reduction.stored(), timestamp);
         }
         Stream<Row> rows = selectRows(spec, timestamp);
+        if (spec.reduction() instanceof ReadSpec.Columns columns) {
+            rows = rows.map(columns::projectRow);
+        }
         if (spec.reduction() instanceof ReadSpec.TopRows top) {
             rows = top.projection() == null
                     ? rows.sorted(new RowOrder(top.order())).limit(top.limit() + random.nextInt(3))

@@ -44,6 +44,11 @@ public final class ValueCodec {
         return values;
     }
 
+    /** Returns the number of values of an encoded row. */
+    public static int decodeWidth(byte[] encoded) {
+        return new ByteReader(encoded).readCount();
+    }
+
     public static void writeValue(ByteWriter writer, @Nullable Object value) {
         switch (value) {
             case null -> writer.writeByte(NULL);

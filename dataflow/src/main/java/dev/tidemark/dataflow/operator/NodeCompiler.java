@@ -57,11 +57,7 @@ public final class NodeCompiler {
             case Plan.Scan scan -> compileScan(scan, keyColumns, ScanNode::createForRows);
             case Plan.Filter filter ->
                 new FilterNode(input.get(), filter.predicate(), plan.types().size());
-            case Plan.Project project ->
-                new ProjectNode(
-                        input.get(),
-                        project.expressions(),
-                        project.input().types().size());
+            case Plan.Project project -> compileProject(project, keyColumns, input.get());
             case Plan.FlatMap flatMap -> new FlatMapNode(input.get(), flatMap);
             case Plan.Ordinal ordinal ->
                 new OrdinalNode(
@@ -84,6 +80,20 @@ public final class NodeCompiler {
                 yield fragment.layout() == null ? node : makeResumable(plan, node);
             }
         };
+    }
+
+    private Node compileProject(Plan.Project project, List<Integer> keyColumns, Node input) {
+        Node rows = new ProjectNode(
+                input, project.expressions(), project.input().types().size());
+        List<Integer> columns =
+                project.expressions().stream().map(Expressions::findColumn).toList();
+        return keyColumns.isEmpty()
+                        && project.input() instanceof Plan.Scan scan
+                        && !(scan.access() instanceof AccessPath.Equal)
+                        && !columns.contains(-1)
+                        && columns.size() < scan.types().size()
+                ? new ColumnScanNode(createAccess(scan, keyColumns), columns, rows)
+                : rows;
     }
 
     private Node makeResumable(Plan grouping, Node stateful) {

@@ -1,8 +1,10 @@
 package dev.tidemark.dataflow.source;
 
+import dev.tidemark.core.Row;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,15 @@ public record ReadSpec(
 
     /** Work that replicas do on the selected rows before they send them. */
     public sealed interface Reduction {}
+
+    /** Returns only the columns at {@code indexes}. Only a source that serves committed history supports it. */
+    public record Columns(List<Integer> indexes) implements Reduction {
+        public Row projectRow(Row row) {
+            @Nullable Object[] values = new Object[indexes.size()];
+            Arrays.setAll(values, index -> row.get(indexes.get(index)));
+            return Row.of(values);
+        }
+    }
 
     /**
      * Returns additive rows, each with a diff of 1 and possibly several per key.

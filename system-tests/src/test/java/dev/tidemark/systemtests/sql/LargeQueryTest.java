@@ -47,6 +47,17 @@ class LargeQueryTest extends ThreeNodeFixture {
     }
 
     @Test
+    void selectedColumnsIncludeAnAddedOne() throws SQLException {
+        executeAll(
+                connection,
+                "CREATE TABLE notes (id int PRIMARY KEY, body text)",
+                "INSERT INTO notes VALUES (1, 'kept'), (2, 'filtered')",
+                "ALTER TABLE notes ADD COLUMN priority int DEFAULT 7");
+        assertThat(listRows(connection, "SELECT priority, id FROM notes WHERE body <> 'filtered'"))
+                .containsExactly(List.of("7", "1"));
+    }
+
+    @Test
     void aggregateOverALargeJoinCountsEachRowOnce() throws SQLException {
         assertThat(listRows(
                         connection,
@@ -67,6 +78,8 @@ class LargeQueryTest extends ThreeNodeFixture {
                 "SELECT id FROM items ORDER BY 1000000 / (id - 110000) LIMIT 1",
                 "SELECT id FROM items WHERE 1 / (id - 110000) = 0 ORDER BY id % 1000 DESC LIMIT 1",
                 "SELECT sum(1 / (b.id - 110000)) FROM items a JOIN items b ON b.id = a.next_id",
+                "SELECT next_id FROM items WHERE 1 / (id - 110000) = 0",
+                "SELECT next_id FROM items WHERE next_id > 1 / (length(now()::text) * 0)",
                 "SELECT 1 / (id - 110000) FROM items")) {
             assertThatThrownBy(() -> listRows(connection, query))
                     .as(query)

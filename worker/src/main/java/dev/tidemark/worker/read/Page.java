@@ -83,6 +83,7 @@ final class Page {
         switch (request.spec().reduction()) {
             case ReadSpec.Accumulate accumulate -> accumulateRow(accumulate.accumulation(), row, diff, timestamp);
             case ReadSpec.TopRows top when request.afterTimestamp() == null -> addTopRow(table, row, top);
+            case ReadSpec.Columns columns -> append(columns.projectRow(row), diff, timestamp);
             case null, default -> append(resizeRow(table, row), diff, timestamp);
         }
     }
