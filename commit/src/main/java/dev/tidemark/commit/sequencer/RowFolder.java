@@ -76,7 +76,7 @@ final class RowFolder {
         this.maxDecodedCount = maxDecodedCount;
     }
 
-    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key or may insert a stale one. */
+    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key or may insert a stale one, or they examine too many rows. */
     Folder.@Nullable Result fold() {
         List<EncodedEffect> effects = new ArrayList<>(request.statements().size());
         for (StatementRequest statement : request.statements()) {
@@ -102,6 +102,10 @@ final class RowFolder {
         List<StaleRow> staleRows = findStaleRows(selection);
         if (staleRows.isEmpty()) {
             return effect;
+        }
+        examinedCount += staleRows.size();
+        if (examinedCount > maxDecodedCount) {
+            return null;
         }
         EffectBuilder builder = new EffectBuilder();
         if (selection instanceof Selection.ByCondition) {
@@ -146,10 +150,6 @@ final class RowFolder {
                     keys.add(own.key());
                 }
             }
-        }
-        examinedCount += keys.size();
-        if (examinedCount > maxDecodedCount) {
-            throw new TooLargeException();
         }
         List<StaleRow> staleRows = new ArrayList<>(keys.size());
         for (Bytes key : keys) {

@@ -91,6 +91,16 @@ final class SimulatedClient {
         }
     }
 
+    /** Commits {@code statements} as one transaction, or if {@code isSplit} as one each. */
+    CommitReport executeWrites(List<String> statements, boolean isSplit) {
+        List<Step> steps = statements.stream()
+                .map(sql -> new Step(createStatement(sql), isSplit ? createId(false) : null, isSplit))
+                .toList();
+        try (Transaction transaction = coordinator.begin(OPTIONS)) {
+            return transaction.commit(steps, createId(false), new Cancellation());
+        }
+    }
+
     /** Returns an open transaction that holds the blind write {@code sql}. */
     Transaction bufferWrite(String sql) {
         Transaction transaction = coordinator.begin(OPTIONS);
@@ -355,7 +365,7 @@ final class SimulatedClient {
                 : List.of(Row.of("row count " + result.rowCount() + " with rows " + rows));
     }
 
-    private static List<Row> collectRows(UpdateCursor cursor) {
+    static List<Row> collectRows(UpdateCursor cursor) {
         List<Row> rows = new ArrayList<>();
         cursor.drain(update -> rows.addAll(Collections.nCopies((int) update.diff(), update.row())));
         return rows;
