@@ -8,10 +8,9 @@ import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Accumulation;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -34,8 +33,13 @@ public final class Accumulator {
     private final @Nullable Object[] extremeValues;
     private final Object[] keyValues;
     private final @Nullable Object[] sumValues;
-    private final Map<Object[], AccumulatedGroup> groups =
-            new Object2ObjectOpenCustomHashMap<>(ObjectArrays.HASH_STRATEGY);
+
+    /** A view of {@link #keyValues}. */
+    private final List<Object> currentKey;
+
+    /** The order of insertion keeps the locality of the input, for the look-ups and sorts that follow. */
+    private final Map<List<Object>, AccumulatedGroup> groups = new LinkedHashMap<>();
+
     private @Nullable SqlError rowError;
 
     public Accumulator(Accumulation accumulation) {
@@ -47,6 +51,7 @@ public final class Accumulator {
         extremeValues = new Object[extremes.length];
         sums = ExpressionCompiler.compileAll(accumulation.sums());
         keyValues = new Object[keys.length];
+        currentKey = Arrays.asList(keyValues);
         sumValues = new Object[sums.length];
     }
 
@@ -110,16 +115,16 @@ public final class Accumulator {
     /** Returns the non-zero additive rows, each with a diff of 1, and resets the accumulator. */
     public List<Update> drain() {
         List<Update> result = new ArrayList<>(groups.size());
-        groups.forEach((key, group) -> group.appendRows(key, result));
+        groups.forEach((key, group) -> group.appendRows(key.toArray(), result));
         groups.clear();
         return result;
     }
 
     private AccumulatedGroup getGroup() {
-        AccumulatedGroup group = groups.get(keyValues);
+        AccumulatedGroup group = groups.get(currentKey);
         if (group == null) {
             group = new AccumulatedGroup(sums.length, extremes.length);
-            groups.put(keyValues.clone(), group);
+            groups.put(Arrays.asList(keyValues.clone()), group);
         }
         return group;
     }
