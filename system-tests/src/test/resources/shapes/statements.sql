@@ -18,8 +18,18 @@ UPDATE holds SET reason = 'reason 1' WHERE shipment_id IN (SELECT id FROM shipme
 UPDATE shipments SET dock = 5 WHERE truck_id = 102 AND id NOT IN (SELECT shipment_id FROM holds);
 \echo UPDATE that reads an aggregate view
 UPDATE shipments s SET dock = (SELECT sum(n) FROM depot_counts c WHERE c.depot_id = s.depot_id) WHERE id = 1002;
+\echo UPDATE that reads a max view
+UPDATE depot_reports r SET latest = v.latest FROM depot_etas v WHERE v.depot_id = r.id AND r.id = 2;
 \echo UPDATE that reads a join view
+UPDATE shipments s SET dock = 6 FROM held v WHERE v.shipment_id = s.id AND v.id = 600;
+\echo UPDATE that reads an aggregate join view
 UPDATE shipments s SET dock = v.n FROM held_counts v WHERE v.depot_id = s.depot_id AND s.id = 1002;
+\echo UPDATE that reads a whole aggregate view
+UPDATE depot_reports r SET n = (SELECT sum(n) FROM depot_counts c WHERE c.depot_id = r.id);
+\echo UPDATE that reads a whole max view
+UPDATE depot_reports r SET latest = v.latest FROM depot_etas v WHERE v.depot_id = r.id;
+\echo UPDATE that reads a whole aggregate join view
+UPDATE depot_reports r SET n = v.n FROM held_counts v WHERE v.depot_id = r.id;
 \echo UPDATE that claims a job
 UPDATE holds SET reason = 'claimed' WHERE id = (SELECT id FROM holds WHERE reason = 'reason 2' ORDER BY created_at LIMIT 1);
 \echo DELETE USING
@@ -52,6 +62,8 @@ SELECT * FROM depot_etas;
 SELECT * FROM held WHERE shipment_id = 200;
 \echo SELECT of an aggregate join view by key
 SELECT * FROM held_counts WHERE depot_id = 8;
+\echo SELECT of a join to an aggregate join view
+SELECT * FROM shipments s JOIN held_counts v USING (depot_id) WHERE s.id = 1002;
 \echo SELECT of a whole aggregate join view
 SELECT * FROM held_counts;
 \echo Scan: count(*)
