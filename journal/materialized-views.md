@@ -7,22 +7,40 @@ point writes, also while a sweep changes 5 million of its input rows.
 
 ## Partial aggregates against a table partitioned by group
 
-Both are built. An aggregate over one table is kept as partial results in each partition and merged at read time. Anything else
-is a logged accumulation table, hash-partitioned by group, whose changes a gateway computes and commits. To compare them on the
-same view, the second was forced by a `UNION ALL` with an empty table.
+Both are built, behind one interface, `Plan.ViewScan`.
 
-1 million rows, `count(*)` by depot and status (1,500 groups), 12 partitions on 3 nodes, pgbench, 5 s runs, alternating. Reads ran
-under 2,000 updates a second. The load average was 85 to 160, so only large differences mean anything.
-
-| | Partial aggregates | Logged table |
+| | Partial aggregates, the default | Exchange to the group's owner, `WITH (result_table)` |
 |---|---|---|
-| Cluster CPU per update, µs (warm runs) | 595, 636, 841 | 676, 764, 759 |
-| Read of one depot, mean ms | 4.7, 2.2, 2.1, 5.5 | 4.1, 2.8, 6.1, 5.2 |
-| Read of all groups, mean ms | 47, 47, 26, 64 | 10, 8, 16, 17 |
+| Stored | One row per group in every partition of the input | One row per group, in the partition that the group hashes to |
+| A write | The replica adds to its row while it applies the log | Ten times a second the replicas sum their changes, and a gateway commits the sums to the owners through the log |
+| A read | Merges the partitions' rows | The owner's row, plus the input's changes since it was stored |
+| Also needs | | An index on the group column, for reads while maintenance lags |
 
-Writes and reads by key do not differ beyond the noise. Reading the whole view is about four times slower from partial aggregates,
-which hold 18,000 rows for 1,500 groups; we had expected them to win everywhere. They remain the choice for single tables, because
-they have no lag after a sweep, need no index on the group column, no maintainer and no log traffic, and can be read by writes.
+Traffic was `freight` on 3 nodes and 12 partitions, with 1.5 million shipments and events and 2 million holds, at `--scale 0.15`
+(900 corrections, 900 reads and 6,000 events a second). Every run verified. Other work kept the 32 vCPUs at a load average of
+110 to 220, so absolute times are several times those of an idle machine.
+
+For the first two rows the count views were created in one form or the other, alternately. For the others both forms existed at once,
+and pgbench drew its statements from all of them in the same 22 s, so the two columns of one run saw the same noise.
+
+| Three runs each | Partial aggregates | Exchange |
+|---|---|---|
+| Cores used by the nodes, steady phase | 3.15, 2.91, 3.13 | 3.21, 3.44, 4.06 |
+| Correction p99, ms | 56, 51, 56 | 96, 137, 16 |
+| Median ms: one depot of `events_by_depot` | 9.5, 5.5, 3.0 | 13.5, 7.6, 4.4 |
+| One depot of `shipments_by_depot` | 11.5, 7.1, 4.9 | 12.5, 8.4, 5.0 |
+| All of `events_by_depot` | 32, 22, 21 | 19, 16, 8.5 |
+| All of `shipments_by_depot` | 95, 66, 55 | 32, 21, 18 |
+| UPDATE that reads one depot of `shipments_by_depot` | 16, 11, 7.8 | 38, 20, 11 |
+
+The correction p99 follows the machine's load and decides nothing. Partial aggregates used less CPU in every pair of runs, though
+by amounts that vary as much as they differ. They win reads by key, which is all that `freight` sends, because the exchange needs
+a second round trip for the recent changes; that gap grows with the input's write rate. They win writes that read the view, which the
+sequencer can fold, and have no lag and no maintainer. The exchange wins reads of the whole view by 1.4 to 3 times, since partial
+aggregates hold 12 rows per group, and more with more partitions. We had expected partial aggregates to win everywhere.
+
+A first comparison forced the exchange with a `UNION ALL`, and sent every changed row through the gateway. Not built: an owner that
+makes reads wait for its frontier. It would save the second round trip and add the maintenance interval to every read.
 
 ## Joins
 
@@ -30,7 +48,8 @@ they have no lag after a sweep, need no index on the group column, no maintainer
 |---|---|
 | Maintain the join inside each writer's commit | Puts look-ups on the path of every point write |
 | Long-lived dataflows with both inputs in memory | Tens of millions of rows of state, rebuilt after every failure |
-| **Stored rows with a progress timestamp, plus the delta at read time** | Chosen. The only state is in tables, and a compare-and-set makes takeover safe |
+| **Stored rows with a progress timestamp, plus the delta at read time** | Chosen for most joins. The only state is in tables, and a compare-and-set makes takeover safe |
+| **Indexes on the inputs, joined at read time** | Chosen for joins on primary keys; see below |
 
 The delta is computed by the same operators, resumed without state. Aggregates and top-k inside a fragment resume by looking their
 changed groups up at both timestamps, which is what makes views on aggregate views incremental.
@@ -44,6 +63,50 @@ After a sweep the delta is millions of rows, and hundreds of readers a second mu
 Errors of a maintained fragment all go into one row. If that row or the delta has any, the reader evaluates the definition. Keeping
 them per group was rejected: how often a join counts an error depends on its join order, and the reader's order, with its filter
 pushed down, can differ from the maintainer's.
+
+## Joins on primary keys
+
+`held_shipments` has one row per hold, so a sweep of the holds is a sweep of the view, which one gateway thread repeats with a
+look-up per row. A read by key gains nothing from that work: the correction for recent changes costs as much as the look-ups in the
+inputs. Such a view now stores only indexes, and `WITH (result_table)` selects the stored rows. The setup was that of the aggregates,
+with a sweep of 1 million holds.
+
+| Three runs each | Indexes | Result table |
+|---|---|---|
+| Greatest lag in the 15 s after the sweep, s | None | 13, 12, 14 |
+| Cores used by the nodes in those 15 s | 3.5, 3.7, 3.2 | 5.1, 5.8, 5.6 |
+| Correction p50 in those 15 s, ms | 20, 7.8, 9.0 | 22, 14, 19 |
+| Read by key, median ms, paired | 9.5, 5.0, 3.0 | 9.0, 4.9, 3.2 |
+| `count(*)` and `max` of the whole view, s | 2.4, 1.7, 1.8 | 0.73, 0.66, 0.70 |
+| COPY of the whole view, s | 5.7, 3.4, 4.0 | 1.0, 0.95, 0.75 |
+
+The price is a read of the whole view, 2.5 to 5.6 times slower. The rule is therefore narrow. A join with a filter, an anti join or a
+computed column keeps its table: its result may be far smaller than its inputs, or be indexed by the computed value. One check lost
+its force: `freight` compares the view with its definition after a run, and the two are now the same plan.
+
+## Writes that read a maintained view
+
+A write computed the groups that it needed from the inputs, because a read set names base tables only. One depot of an aggregate
+over a join is 60,000 shipments and as many look-ups, and a query that *joined* the view did the same. But a read of the stored rows
+already names base tables: those whose changes it applies. The write now takes exactly these reads of changes as its read set, and
+catches up by resuming the same operators. Its own earlier statements are just further changes.
+
+That read set contains all of `holds`, so the sequencer cannot fold it and the write needs a reservation of a whole table, of which
+there is a budget. A write therefore still evaluates a group of up to 2,000 rows. Finding that out by trying cost a page of rows from
+every worker; the stored count now answers first.
+
+A write that read all of a `max` view fetched 129 candidate rows per group from each of 12 partitions. Partitions now return their
+share, the groups share the slack, and a sample of three groups replaces the attempt to read all groups whole.
+
+| 30 million rows, ms, three runs, load average 110 to 195 | Before | With these changes, but without the stored count |
+|---|---|---|
+| UPDATE that reads one group of an aggregate over a join | 1,589, 1,145, 910 | 93, 193, 134 |
+| The same for all 500 groups | Cancelled after 20,000, three times | 110, 85, 67 |
+| SELECT that joins one group of it | 2,986, 2,402, 1,297 | 30, 31, 18 |
+| UPDATE that reads all of a `max` view | 8,946, 6,479, 2,897 | 1,135, 1,648, 776 |
+
+Under the `freight` traffic above, an UPDATE that read one depot of an aggregate over `held_shipments` committed in a median of 66,
+36 and 21 ms, and at most 331 ms; none of 801 failed.
 
 ## How the planner sees a view
 
