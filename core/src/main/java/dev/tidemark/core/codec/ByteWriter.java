@@ -20,25 +20,25 @@ public final class ByteWriter {
     }
 
     public void writeByte(int value) {
-        reserve(1);
+        reserveBytes(1);
         array[length++] = (byte) value;
     }
 
     public void writeFixedInt(int value) {
-        reserve(Integer.BYTES);
+        reserveBytes(Integer.BYTES);
         INTS.set(array, length, value);
         length += Integer.BYTES;
     }
 
     public void writeFixedLong(long value) {
-        reserve(Long.BYTES);
+        reserveBytes(Long.BYTES);
         LONGS.set(array, length, value);
         length += Long.BYTES;
     }
 
     /** Writes 7 bits per byte, least significant first. */
     public void writeUnsigned(long value) {
-        reserve(MAX_VARINT_BYTES);
+        reserveBytes(MAX_VARINT_BYTES);
         long remainder = value;
         while ((remainder & ~0x7FL) != 0) {
             array[length++] = (byte) (remainder | 0x80);
@@ -53,7 +53,7 @@ public final class ByteWriter {
     }
 
     public void writeRaw(byte[] source, int offset, int count) {
-        reserve(count);
+        reserveBytes(count);
         System.arraycopy(source, offset, array, length, count);
         length += count;
     }
@@ -85,7 +85,7 @@ public final class ByteWriter {
         length = 0;
     }
 
-    private void reserve(int count) {
+    private void reserveBytes(int count) {
         if (count > array.length - length) {
             array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), array.length * 2));
         }

@@ -37,24 +37,26 @@ final class Codecs {
     private static final Map<Class<?>, Codec<Object>> CODECS = new ConcurrentHashMap<>();
 
     static {
-        register(Boolean.class, (writer, value) -> writer.writeByte(value ? 1 : 0), reader -> reader.readByte() != 0);
-        register(Integer.class, (writer, value) -> writer.writeSigned(value), reader -> (int) reader.readSigned());
-        register(Long.class, ByteWriter::writeSigned, ByteReader::readSigned);
-        register(
+        registerCodec(
+                Boolean.class, (writer, value) -> writer.writeByte(value ? 1 : 0), reader -> reader.readByte() != 0);
+        registerCodec(Integer.class, (writer, value) -> writer.writeSigned(value), reader -> (int) reader.readSigned());
+        registerCodec(Long.class, ByteWriter::writeSigned, ByteReader::readSigned);
+        registerCodec(
                 Double.class,
                 (writer, value) -> writer.writeFixedLong(Double.doubleToLongBits(value)),
                 reader -> Double.longBitsToDouble(reader.readFixedLong()));
-        register(String.class, ByteWriter::writeString, ByteReader::readString);
-        register(byte[].class, ByteWriter::writeBytes, ByteReader::readBytes);
-        register(
+        registerCodec(String.class, ByteWriter::writeString, ByteReader::readString);
+        registerCodec(byte[].class, ByteWriter::writeBytes, ByteReader::readBytes);
+        registerCodec(
                 Bytes.class,
                 (writer, value) -> writer.writeBytes(value.getArray()),
                 reader -> Bytes.wrap(reader.readBytes()));
-        register(
+        registerCodec(
                 Row.class,
                 (writer, value) -> writer.writeBytes(value.getEncoded()),
                 reader -> Row.wrapEncoded(reader.readBytes()));
-        register(Object.class, ValueCodec::writeValue, reader -> Objects.requireNonNull(ValueCodec.readValue(reader)));
+        registerCodec(
+                Object.class, ValueCodec::writeValue, reader -> Objects.requireNonNull(ValueCodec.readValue(reader)));
     }
 
     private Codecs() {}
@@ -181,7 +183,7 @@ final class Codecs {
     }
 
     @SuppressWarnings("unchecked")
-    private static <T> void register(
+    private static <T> void registerCodec(
             Class<T> type, BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) {
         CODECS.put(type, new FunctionCodec((BiConsumer<ByteWriter, Object>) encoder, (Function<ByteReader, Object>)
                 decoder));

@@ -61,7 +61,7 @@ final class RecordCodec implements Codec<Object> {
         try {
             encoder.get().invokeExact(writer, value);
         } catch (Throwable e) {
-            throw propagate(e);
+            throw propagateFailure(e);
         }
     }
 
@@ -79,7 +79,7 @@ final class RecordCodec implements Codec<Object> {
         try {
             return (Object) constructor.invokeExact(components);
         } catch (Throwable e) {
-            throw propagate(e);
+            throw propagateFailure(e);
         }
     }
 
@@ -125,7 +125,7 @@ final class RecordCodec implements Codec<Object> {
         }
     }
 
-    private static RuntimeException propagate(Throwable failure) {
+    private static RuntimeException propagateFailure(Throwable failure) {
         Throwables.throwIfUnchecked(failure);
         return new IllegalStateException(failure);
     }

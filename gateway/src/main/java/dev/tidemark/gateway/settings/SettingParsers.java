@@ -26,7 +26,7 @@ final class SettingParsers {
     private SettingParsers() {}
 
     static String parseBoolean(String text) {
-        return switch (fold(text)) {
+        return switch (normalizeKeyword(text)) {
             case "on", "true", "yes", "1", "t", "y" -> "on";
             case "off", "false", "no", "0", "f", "n" -> "off";
             default -> throw new IllegalArgumentException("The value must be on or off.");
@@ -37,14 +37,14 @@ final class SettingParsers {
         List<String> allowed = List.of(choices);
         return text -> {
             Preconditions.checkArgument(
-                    allowed.contains(fold(text)), "Available values: %s.", String.join(", ", allowed));
-            return fold(text);
+                    allowed.contains(normalizeKeyword(text)), "Available values: %s.", String.join(", ", allowed));
+            return normalizeKeyword(text);
         };
     }
 
     static UnaryOperator<String> createIntegerRange(int minimum, int maximum) {
         return text -> {
-            Integer value = Ints.tryParse(fold(text));
+            Integer value = Ints.tryParse(normalizeKeyword(text));
             if (value == null || value < minimum || value > maximum) {
                 throw new IllegalArgumentException(
                         "The value must be an integer from %d to %d.".formatted(minimum, maximum));
@@ -71,7 +71,7 @@ final class SettingParsers {
 
     /** asyncpg quotes the name, and psql in the C locale asks for SQL_ASCII, which means no conversion. */
     static String parseEncoding(String text) {
-        return switch (fold(text).replaceAll("[^a-z0-9]", "")) {
+        return switch (normalizeKeyword(text).replaceAll("[^a-z0-9]", "")) {
             case "utf8", "unicode" -> "UTF8";
             case "sqlascii" -> "SQL_ASCII";
             default -> throw new IllegalArgumentException("Only UTF8 is available.");
@@ -110,10 +110,10 @@ final class SettingParsers {
     }
 
     private static List<String> splitList(String text) {
-        return Splitter.on(',').trimResults(CharMatcher.anyOf(" \"")).splitToList(fold(text));
+        return Splitter.on(',').trimResults(CharMatcher.anyOf(" \"")).splitToList(normalizeKeyword(text));
     }
 
-    private static String fold(String text) {
+    private static String normalizeKeyword(String text) {
         return text.strip().toLowerCase(Locale.ROOT);
     }
 }

@@ -48,7 +48,7 @@ final class SetOperationBinder {
                     inputs.stream().map(input -> input.outputs().get(column)).toList()));
         }
         if (operation.operator() == QueryNode.SetOperator.UNION) {
-            Projection union = concatenate(inputs, columns);
+            Projection union = concatenateInputs(inputs, columns);
             return BoundQuery.of(
                     operation.all()
                             ? union
@@ -57,11 +57,11 @@ final class SetOperationBinder {
                     names);
         }
         columns.add(List.of(Expressions.TRUE, Expressions.FALSE));
-        return BoundQuery.of(compareCounts(operation, concatenate(inputs, columns)), names);
+        return BoundQuery.of(compareCounts(operation, concatenateInputs(inputs, columns)), names);
     }
 
     /** {@code columns} holds, for each result column, its expression in each input. */
-    private Projection concatenate(List<BoundQuery> inputs, List<List<Expression>> columns) {
+    private Projection concatenateInputs(List<BoundQuery> inputs, List<List<Expression>> columns) {
         List<Projection> projections = IntStream.range(0, inputs.size())
                 .mapToObj(index -> planning.materialize(
                         inputs.get(index).relation(),

@@ -12,7 +12,7 @@ public final class SystemTables {
     public static final int OUTCOME_TIMESTAMP_COLUMN = 2;
 
     /** One row per fenced transaction, and per sequence of transactions that committed together. */
-    public static final TableDefinition OUTCOMES = define(
+    public static final TableDefinition OUTCOMES = defineTable(
             1,
             "$outcomes",
             TableKind.OUTCOMES,
@@ -23,7 +23,7 @@ public final class SystemTables {
             ColumnDefinition.of("results", SqlType.BYTEA));
 
     /** For each {@link TableKind#ACCUMULATION} table, the timestamp of the inputs that its rows reflect. */
-    public static final TableDefinition VIEW_PROGRESS = define(
+    public static final TableDefinition VIEW_PROGRESS = defineTable(
             2,
             "$view_progress",
             TableKind.SYSTEM,
@@ -33,7 +33,7 @@ public final class SystemTables {
 
     private SystemTables() {}
 
-    private static TableDefinition define(
+    private static TableDefinition defineTable(
             int id, String name, TableKind kind, List<Integer> primaryKey, ColumnDefinition... columns) {
         return TableDefinition.create(id, name, kind, List.of(columns), primaryKey, name + "_pkey");
     }

@@ -90,33 +90,33 @@ public record TableDefinition(
     }
 
     public TableDefinition withIdentity(String newName, TableKind newKind) {
-        return copy(builder -> {
+        return createCopy(builder -> {
             builder.name = newName;
             builder.kind = newKind;
         });
     }
 
     public TableDefinition withColumns(List<ColumnDefinition> newColumns) {
-        return copy(builder -> builder.columns = List.copyOf(newColumns));
+        return createCopy(builder -> builder.columns = List.copyOf(newColumns));
     }
 
     public TableDefinition withIndexes(List<Index> newIndexes) {
-        return copy(builder -> builder.indexes = List.copyOf(newIndexes));
+        return createCopy(builder -> builder.indexes = List.copyOf(newIndexes));
     }
 
     public TableDefinition withUniqueConstraints(List<UniqueConstraint> constraints) {
-        return copy(builder -> builder.uniqueConstraints = List.copyOf(constraints));
+        return createCopy(builder -> builder.uniqueConstraints = List.copyOf(constraints));
     }
 
     public TableDefinition withChecks(List<CheckConstraint> newChecks) {
-        return copy(builder -> builder.checks = List.copyOf(newChecks));
+        return createCopy(builder -> builder.checks = List.copyOf(newChecks));
     }
 
     public TableDefinition withAccumulations(List<LocalAccumulation> newAccumulations) {
-        return copy(builder -> builder.accumulations = List.copyOf(newAccumulations));
+        return createCopy(builder -> builder.accumulations = List.copyOf(newAccumulations));
     }
 
-    private TableDefinition copy(Consumer<Builder> change) {
+    private TableDefinition createCopy(Consumer<Builder> change) {
         Builder builder = new Builder();
         change.accept(builder);
         return new TableDefinition(

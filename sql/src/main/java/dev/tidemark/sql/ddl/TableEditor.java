@@ -73,7 +73,7 @@ final class TableEditor {
         keyColumns.forEach(position -> editor.replaceColumn(position, column -> column.withNotNull(true)));
         String keyName =
                 editor.chooseIndexName(primaryKey == null ? null : primaryKey.name(), List.of(), PRIMARY_KEY_SUFFIX);
-        editor.update(TableDefinition.create(
+        editor.updateTable(TableDefinition.create(
                 editor.table.id(), name, TableKind.BASE, editor.table.columns(), keyColumns, keyName));
         return editor;
     }
@@ -98,7 +98,7 @@ final class TableEditor {
             case Definition.SetDefault set -> setDefault(set);
             case Definition.SetNotNull set ->
                 setNotNull(RelationNames.getColumn(table, set.columnName()), set.notNull());
-            case Definition.Rename rename -> rename(rename);
+            case Definition.Rename rename -> applyRename(rename);
         }
     }
 
@@ -141,7 +141,7 @@ final class TableEditor {
         table.uniqueConstraints().stream()
                 .filter(constraint -> constraint.name().equals(name))
                 .forEach(constraint -> catalog.getTables().remove(constraint.keyTableId()));
-        update(table.withIndexes(table.indexes().stream()
+        updateTable(table.withIndexes(table.indexes().stream()
                         .filter(index -> !index.name().equals(name))
                         .toList())
                 .withUniqueConstraints(table.uniqueConstraints().stream()
@@ -212,7 +212,7 @@ final class TableEditor {
         table.indexes().stream()
                 .filter(index -> index.columns().contains(position))
                 .forEach(index -> dropIndex(index.name()));
-        update(table.withChecks(table.checks().stream()
+        updateTable(table.withChecks(table.checks().stream()
                 .filter(check -> !Expressions.collectColumns(check.predicate()).get(position))
                 .toList()));
         // A running statement may hold old rows with the missing value, which later reads must still equal.
@@ -326,10 +326,10 @@ final class TableEditor {
                         "column \"" + column.name() + "\" of relation \"" + table.name() + "\" contains null values"));
     }
 
-    private void rename(Definition.Rename rename) {
+    private void applyRename(Definition.Rename rename) {
         if (rename.columnName() == null) {
             catalog.checkNewName(rename.newName(), false);
-            update(table.withIdentity(rename.newName(), table.kind()));
+            updateTable(table.withIdentity(rename.newName(), table.kind()));
             return;
         }
         int position = RelationNames.getColumn(table, rename.columnName());
@@ -350,7 +350,7 @@ final class TableEditor {
         String name = check.name() != null
                 ? checkConstraintName(check.name())
                 : CatalogEditor.generateName(table.name(), columnNames, "check", this::hasConstraint);
-        update(table.withChecks(
+        updateTable(table.withChecks(
                 Relations.concat(table.checks(), List.of(new TableDefinition.CheckConstraint(name, predicate)))));
         validation.addViolation(
                 new Expression.Not(predicate),
@@ -370,7 +370,7 @@ final class TableEditor {
         } else if (isPrimaryKeyName(name)) {
             throw SqlException.createUnsupported("dropping the primary key by which a table is stored");
         } else if (table.checks().stream().anyMatch(check -> check.name().equals(name))) {
-            update(table.withChecks(table.checks().stream()
+            updateTable(table.withChecks(table.checks().stream()
                     .filter(check -> !check.name().equals(name))
                     .toList()));
         } else {
@@ -379,7 +379,7 @@ final class TableEditor {
     }
 
     private void addIndex(String name, List<Integer> columns) {
-        update(table.withIndexes(Relations.concat(
+        updateTable(table.withIndexes(Relations.concat(
                 table.indexes(), List.of(new TableDefinition.Index(catalog.allocateId(), name, columns)))));
     }
 
@@ -402,7 +402,7 @@ final class TableEditor {
         TableDefinition.UniqueConstraint constraint =
                 new TableDefinition.UniqueConstraint(name, columns, keyTable.id(), primary);
         addIndex(name, columns);
-        update(table.withUniqueConstraints(Relations.concat(table.uniqueConstraints(), List.of(constraint))));
+        updateTable(table.withUniqueConstraints(Relations.concat(table.uniqueConstraints(), List.of(constraint))));
         validation.addUniqueConstraint(constraint);
     }
 
@@ -438,7 +438,7 @@ final class TableEditor {
         return ObjectIds.hasDeclaredPrimaryKey(table) && table.primaryKeyName().equals(name);
     }
 
-    private void update(TableDefinition changed) {
+    private void updateTable(TableDefinition changed) {
         if (changed.indexes().size() + changed.checks().size()
                 > Math.max(
                         Limits.MAX_TABLE_CONSTRAINT_COUNT,

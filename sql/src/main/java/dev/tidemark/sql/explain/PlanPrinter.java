@@ -61,7 +61,7 @@ public final class PlanPrinter {
                 switch (plan) {
                     case StatementPlan.Write write -> printer.describeWrite(write);
                     case StatementPlan.Query query -> {
-                        Node source = printer.describe(query.source());
+                        Node source = printer.describePlan(query.source());
                         yield query.order().isEmpty()
                                 ? source
                                 : createNode("Sort by " + formatOrder(query.order(), source), source);
@@ -82,9 +82,9 @@ public final class PlanPrinter {
     private Node describeWrite(StatementPlan.Write write) {
         String title = "Write to " + catalog.getTable(write.tableId()).name();
         if (!(write.source() instanceof Plan.Project project)) {
-            return createNode(title, describe(write.source()));
+            return createNode(title, describePlan(write.source()));
         }
-        Node input = describe(project.input());
+        Node input = describePlan(project.input());
         List<String> details = new ArrayList<>();
         Map<String, Integer> positionsByLabel = new TreeMap<>(
                 Map.of("New row: ", StatementPlan.Write.NEW_ROW, "Returning: ", StatementPlan.Write.RETURNING_ROW));
@@ -101,7 +101,7 @@ public final class PlanPrinter {
         return new Node(title, details, List.of(input), List.of());
     }
 
-    private Node describe(Plan plan) {
+    private Node describePlan(Plan plan) {
         return switch (plan) {
             case Plan.Values values ->
                 new Node(
@@ -127,12 +127,12 @@ public final class PlanPrinter {
             case Plan.ViewScan scan ->
                 describeScan(scan, catalog.getFragment(scan.fragmentId()).table(), scan.access(), scan.filter());
             case Plan.Filter filter -> {
-                Node input = describe(filter.input());
+                Node input = describePlan(filter.input());
                 yield createNode("Filter: " + formatExpression(input.columnNames(), filter.predicate()), input);
             }
             case Plan.Project project -> describeProject(project);
             case Plan.FlatMap flatMap -> {
-                Node input = describe(flatMap.input());
+                Node input = describePlan(flatMap.input());
                 List<String> names =
                         createNames(flatMap.types().size() - input.columnNames().size());
                 yield new Node(
@@ -147,11 +147,12 @@ public final class PlanPrinter {
             case Plan.Aggregate aggregate -> describeAggregate(aggregate);
             case Plan.TopK topK -> describeTopK(topK);
             case Plan.Union union -> {
-                List<Node> inputs = union.inputs().stream().map(this::describe).toList();
+                List<Node> inputs =
+                        union.inputs().stream().map(this::describePlan).toList();
                 yield new Node("Union all", List.of(), inputs, inputs.getFirst().columnNames());
             }
             case Plan.Ordinal ordinal -> {
-                Node input = describe(ordinal.input());
+                Node input = describePlan(ordinal.input());
                 List<String> names = createNames(1);
                 yield new Node(
                         (ordinal.sequenceId() == null ? "Row number: " : "Sequence value: ") + names.getFirst(),
@@ -289,7 +290,7 @@ public final class PlanPrinter {
 
     /** A projection that only selects columns gets no line. */
     private Node describeProject(Plan.Project project) {
-        Node input = describe(project.input());
+        Node input = describePlan(project.input());
         List<String> definitions = new ArrayList<>();
         List<String> names = project.expressions().stream()
                 .map(expression -> nameExpression(expression, input, definitions))
@@ -305,13 +306,13 @@ public final class PlanPrinter {
                     join.right(),
                     join.keys().stream().map(Plan.JoinKey::rightColumn).toList());
         }
-        Node left = describe(join.left());
+        Node left = describePlan(join.left());
         if (CorrelatedAccess.find(join, catalog) instanceof CorrelatedAccess access) {
             Plans.visitNodes(
                     join.right(),
                     node -> correlatedPathsByScan.put(node, new CorrelatedPath(access.path(), left.columnNames())));
         }
-        Node right = describe(join.right());
+        Node right = describePlan(join.right());
         List<String> names = Relations.concat(left.columnNames(), right.columnNames());
         String keys = join.keys().stream()
                 .map(key -> left.columnNames().get(key.leftColumn())
@@ -330,7 +331,7 @@ public final class PlanPrinter {
     }
 
     private Node describeAggregate(Plan.Aggregate aggregate) {
-        Node input = describe(aggregate.input());
+        Node input = describePlan(aggregate.input());
 
         List<String> details = new ArrayList<>();
         List<String> keyNames = aggregate.keys().stream()
@@ -353,7 +354,7 @@ public final class PlanPrinter {
     }
 
     private Node describeTopK(Plan.TopK topK) {
-        Node input = describe(topK.input());
+        Node input = describePlan(topK.input());
         return createNode(
                 "Limit " + (topK.limit() == null ? "ALL" : formatExpression(List.of(), topK.limit()))
                         + (topK.offset() == null ? "" : " offset " + formatExpression(List.of(), topK.offset()))

@@ -39,13 +39,13 @@ final class ArrayFunctions {
                 "|| array_cat(anyarray,anyarray):anyarray",
                 arguments -> arguments.getNullable(0) == null
                         ? arguments.getNullable(1)
-                        : concatenate(arguments.getNullable(0), arguments.getNullable(1)));
+                        : concatenateArrays(arguments.getNullable(0), arguments.getNullable(1)));
         registry.defineNullable(
                 "|| array_append(anyarray,anyelement):anyarray",
-                arguments -> concatenate(arguments.getNullable(0), Row.of(arguments.getNullable(1))));
+                arguments -> concatenateArrays(arguments.getNullable(0), Row.of(arguments.getNullable(1))));
         registry.defineNullable(
                 "|| array_prepend(anyelement,anyarray):anyarray",
-                arguments -> concatenate(Row.of(arguments.getNullable(0)), arguments.getNullable(1)));
+                arguments -> concatenateArrays(Row.of(arguments.getNullable(0)), arguments.getNullable(1)));
         registry.defineNullable("array_position(anyarray,anyelement):int4", arguments -> {
             int index = arguments.getNullable(0) instanceof Row array ? findIndex(array, arguments.getNullable(1)) : -1;
             return index < 0 ? null : index + 1L;
@@ -81,7 +81,7 @@ final class ArrayFunctions {
                 : Row.of(Splitter.on(delimiter).splitToList(text).toArray());
     }
 
-    private static Row concatenate(@Nullable Object left, @Nullable Object right) {
+    private static Row concatenateArrays(@Nullable Object left, @Nullable Object right) {
         Row result = ((Row) Objects.requireNonNullElse(left, Row.EMPTY))
                 .concat((Row) Objects.requireNonNullElse(right, Row.EMPTY));
         Texts.checkLength(result.getWidth());

@@ -54,8 +54,8 @@ final class IntegerFunctions {
         defineChecked(registry, "#", kind, (left, right) -> left ^ right);
         String unary = "(" + type + "):" + type;
         registry.defineIdentity("+" + unary);
-        registry.define("-" + unary, (Long value) -> negate(value, kind));
-        registry.define("abs @" + unary, (Long value) -> value < 0 ? negate(value, kind) : value);
+        registry.define("-" + unary, (Long value) -> negateInteger(value, kind));
+        registry.define("abs @" + unary, (Long value) -> value < 0 ? negateInteger(value, kind) : value);
         registry.define("~" + unary, (Long value) -> ~value);
         String shift = "(" + type + ",int4):" + type;
         int distanceMask = kind == TypeKind.INT8 ? Long.SIZE - 1 : Integer.SIZE - 1;
@@ -86,7 +86,7 @@ final class IntegerFunctions {
         });
     }
 
-    private static long negate(long value, TypeKind kind) {
+    private static long negateInteger(long value, TypeKind kind) {
         if (value == Long.MIN_VALUE) {
             throw ValueErrors.createOutOfRange(kind);
         }

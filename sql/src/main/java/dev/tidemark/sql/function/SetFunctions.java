@@ -32,66 +32,68 @@ public final class SetFunctions {
 
     static {
         for (String type : List.of("int4", "int8")) {
-            define("generate_series(%1$s,%1$s):%1$s".formatted(type), arguments -> generateIntegers(arguments, 1));
-            define(
+            defineOverload(
+                    "generate_series(%1$s,%1$s):%1$s".formatted(type), arguments -> generateIntegers(arguments, 1));
+            defineOverload(
                     "generate_series(%1$s,%1$s,%1$s):%1$s".formatted(type),
                     arguments -> generateIntegers(arguments, arguments.getLong(2)));
         }
-        define("generate_series(numeric,numeric):numeric", arguments -> generateNumerics(arguments, BigDecimal.ONE));
-        define(
+        defineOverload(
+                "generate_series(numeric,numeric):numeric", arguments -> generateNumerics(arguments, BigDecimal.ONE));
+        defineOverload(
                 "generate_series(numeric,numeric,numeric):numeric",
                 arguments -> generateNumerics(arguments, getValue(arguments, 2)));
-        define(
+        defineOverload(
                 "generate_series(timestamp,timestamp,interval):timestamp",
                 arguments -> generateTimestamps(arguments, ZoneOffset.UTC));
-        define(
+        defineOverload(
                 "generate_series(timestamptz,timestamptz,interval,$zone):timestamptz",
                 arguments -> generateTimestamps(arguments, TimeZones.getZone(getValue(arguments, 3))));
-        define("generate_subscripts(int2vector,int4):int4", arguments -> generateSubscripts(arguments, 0));
-        define("generate_subscripts(anyarray,int4):int4", arguments -> generateSubscripts(arguments, 1));
-        define("unnest(anyarray):anyelement", arguments -> expandArray(getValue(arguments, 0)));
-        define("_pg_expandarray(anyarray):x anyelement,n int4", arguments -> {
+        defineOverload("generate_subscripts(int2vector,int4):int4", arguments -> generateSubscripts(arguments, 0));
+        defineOverload("generate_subscripts(anyarray,int4):int4", arguments -> generateSubscripts(arguments, 1));
+        defineOverload("unnest(anyarray):anyelement", arguments -> expandArray(getValue(arguments, 0)));
+        defineOverload("_pg_expandarray(anyarray):x anyelement,n int4", arguments -> {
             Row array = getValue(arguments, 0);
             return IntStream.range(0, array.getWidth()).mapToObj(index -> Row.of(array.get(index), index + 1L));
         });
-        define(
+        defineOverload(
                 "pg_get_keywords():word text",
                 _ -> Texts.KEYWORDS.stream().sorted().map(Row::of));
-        define(
+        defineOverload(
                 "string_to_table(text,text):text",
                 arguments -> expandArray(ArrayFunctions.splitText(getValue(arguments, 0), getValue(arguments, 1))));
-        define(
+        defineOverload(
                 "regexp_split_to_table(text,text):text",
                 arguments ->
                         expandArray(PatternFunctions.splitText(getValue(arguments, 0), getValue(arguments, 1), "")));
-        define(
+        defineOverload(
                 "regexp_matches(text,text):_text",
                 arguments -> PatternFunctions.findMatches(getValue(arguments, 0), getValue(arguments, 1), "").stream()
                         .map(Row::of));
-        define(
+        defineOverload(
                 "regexp_matches(text,text,text):_text",
                 arguments ->
                         PatternFunctions.findMatches(
                                         getValue(arguments, 0), getValue(arguments, 1), getValue(arguments, 2))
                                 .stream()
                                 .map(Row::of));
-        define(
+        defineOverload(
                 "jsonb_array_elements(jsonb):value jsonb",
                 arguments -> JsonFunctions.getElements(getValue(arguments, 0)).stream()
                         .map(element -> Row.of(JsonText.createJsonb(element))));
-        define(
+        defineOverload(
                 "jsonb_array_elements_text(jsonb):value text",
                 arguments -> JsonFunctions.getElements(getValue(arguments, 0)).stream()
                         .map(element -> Row.of(JsonText.formatUnquoted(element))));
-        define(
+        defineOverload(
                 "jsonb_object_keys(jsonb):text",
                 arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).keySet().stream()
                         .map(Row::of));
-        define(
+        defineOverload(
                 "jsonb_each(jsonb):key text,value jsonb",
                 arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).entrySet().stream()
                         .map(member -> Row.of(member.getKey(), JsonText.createJsonb(member.getValue()))));
-        define(
+        defineOverload(
                 "jsonb_each_text(jsonb):key text,value text",
                 arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).entrySet().stream()
                         .map(member -> Row.of(member.getKey(), JsonText.formatUnquoted(member.getValue()))));
@@ -141,7 +143,7 @@ public final class SetFunctions {
         return OVERLOADS.getSignatures(name);
     }
 
-    private static void define(String declaration, Function<Row, Stream<Row>> body) {
+    private static void defineOverload(String declaration, Function<Row, Stream<Row>> body) {
         OVERLOADS.addOverload(
                 declaration,
                 arguments -> Arrays.asList(arguments.getValues()).contains(null)

@@ -23,7 +23,7 @@ public final class Predicates {
 
     /** Returns conjuncts that together are true exactly when {@code predicate} is. NOT is moved to the leaves, and constants are removed. */
     public static List<Expression> normalize(Expression predicate) {
-        return Expressions.splitConjuncts(simplify(predicate, false));
+        return Expressions.splitConjuncts(simplifyPredicate(predicate, false));
     }
 
     public static Expression createIsNotNull(Expression operand) {
@@ -40,9 +40,9 @@ public final class Predicates {
                 : disjuncts.size() == 1 ? disjuncts.getFirst() : new Expression.Or(List.copyOf(disjuncts));
     }
 
-    private static Expression simplify(Expression predicate, boolean negated) {
+    private static Expression simplifyPredicate(Expression predicate, boolean negated) {
         return switch (predicate) {
-            case Expression.Not not -> simplify(not.operand(), !negated);
+            case Expression.Not not -> simplifyPredicate(not.operand(), !negated);
             case Expression.And and -> simplifyConnective(and.operands(), !negated, negated);
             case Expression.Or or -> simplifyConnective(or.operands(), negated, negated);
             case Constant constant ->
@@ -58,7 +58,7 @@ public final class Predicates {
         Expression absorbing = isConjunction ? Expressions.FALSE : Expressions.TRUE;
         Set<Expression> result = new LinkedHashSet<>();
         for (Expression operand : operands) {
-            switch (simplify(operand, negated)) {
+            switch (simplifyPredicate(operand, negated)) {
                 case Constant constant -> {
                     if (constant.equals(absorbing)) {
                         return absorbing;

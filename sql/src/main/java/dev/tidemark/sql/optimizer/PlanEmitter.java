@@ -56,11 +56,11 @@ final class PlanEmitter {
     }
 
     Plan emitPlan(Relation relation, List<? extends Expression> outputs) {
-        return project(emit(relation, ColumnSets.collectIds(outputs)), outputs);
+        return projectOutputs(emitRelation(relation, ColumnSets.collectIds(outputs)), outputs);
     }
 
     /** The result binds at least the columns {@code neededIds} that {@code relation} outputs. */
-    private Emitted emit(Relation relation, BitSet neededIds) {
+    private Emitted emitRelation(Relation relation, BitSet neededIds) {
         return switch (relation) {
             case Relation.Values values -> emitValues(values, neededIds);
             case Relation.Input input -> Emitted.of(new Plan.Input(getTypes(input.columns())), input.columns());
@@ -71,10 +71,10 @@ final class PlanEmitter {
             case Relation.Filter filter
             when filter.input() instanceof Relation.Scan scan -> emitScan(scan, filter.predicates());
             case Relation.Filter filter -> {
-                Emitted input = emit(filter.input(), addIds(neededIds, filter.predicates()));
+                Emitted input = emitRelation(filter.input(), addIds(neededIds, filter.predicates()));
                 yield new Emitted(
                         new Plan.Filter(
-                                input.plan(), resolve(input, Expressions.combineConjuncts(filter.predicates()))),
+                                input.plan(), resolveColumns(input, Expressions.combineConjuncts(filter.predicates()))),
                         input.bindings());
             }
             case Relation.Extend extend -> emitExtend(extend, neededIds);
@@ -87,12 +87,12 @@ final class PlanEmitter {
                 List<Plan> inputs = IntStream.range(0, union.inputs().size())
                         .mapToObj(index -> emitPlan(
                                 union.inputs().get(index),
-                                select(union.inputColumns().get(index), positions)))
+                                selectElements(union.inputColumns().get(index), positions)))
                         .toList();
-                yield Emitted.of(new Plan.Union(inputs), select(union.columns(), positions));
+                yield Emitted.of(new Plan.Union(inputs), selectElements(union.columns(), positions));
             }
             case Relation.Ordinal ordinal -> {
-                Emitted input = emit(ordinal.input(), neededIds);
+                Emitted input = emitRelation(ordinal.input(), neededIds);
                 yield neededIds.get(ordinal.column().index())
                         ? input.appendColumns(
                                 new Plan.Ordinal(input.plan(), ordinal.sequenceId()),
@@ -105,11 +105,12 @@ final class PlanEmitter {
 
     private static Emitted emitValues(Relation.Values values, BitSet neededIds) {
         List<Integer> positions = findNeededPositions(values.columns(), neededIds);
-        List<Column> columns = select(values.columns(), positions);
+        List<Column> columns = selectElements(values.columns(), positions);
         return Emitted.of(
                 new Plan.Values(
                         values.rows().stream()
-                                .map(row -> Relations.mapAll(select(row, positions), Expressions::foldConstants))
+                                .map(row ->
+                                        Relations.mapAll(selectElements(row, positions), Expressions::foldConstants))
                                 .toList(),
                         getTypes(columns)),
                 columns);
@@ -127,18 +128,18 @@ final class PlanEmitter {
 
     private Emitted emitExtend(Relation.Extend extend, BitSet neededIds) {
         List<Integer> positions = findNeededPositions(extend.columns(), neededIds);
-        List<Expression> expressions = select(extend.expressions(), positions);
+        List<Expression> expressions = selectElements(extend.expressions(), positions);
         BitSet inputIds = addIds(neededIds, expressions);
-        Emitted input = emit(extend.input(), inputIds);
+        Emitted input = emitRelation(extend.input(), inputIds);
         if (readsLargeBinding(input, expressions)) {
             List<Column> columns = findNeededOutputs(extend.input(), inputIds);
-            input = Emitted.of(project(input, columns), columns);
+            input = Emitted.of(projectOutputs(input, columns), columns);
         }
         for (int position : positions) {
             input.bindings()
                     .put(
                             extend.columns().get(position).index(),
-                            resolve(input, extend.expressions().get(position)));
+                            resolveColumns(input, extend.expressions().get(position)));
         }
         return input;
     }
@@ -157,7 +158,7 @@ final class PlanEmitter {
     }
 
     private Emitted emitFlatMap(Relation.FlatMap flatMap, BitSet neededIds) {
-        Emitted input = emit(flatMap.input(), addIds(neededIds, flatMap.arguments()));
+        Emitted input = emitRelation(flatMap.input(), addIds(neededIds, flatMap.arguments()));
         List<SqlType> inputTypes = input.plan().types();
         Plan plan = new Plan.FlatMap(
                 input.plan(),
@@ -171,7 +172,7 @@ final class PlanEmitter {
         }
         // Each row would otherwise carry its whole partition.
         List<Column> columns = findNeededOutputs(flatMap, neededIds);
-        return Emitted.of(project(expanded, columns), columns);
+        return Emitted.of(projectOutputs(expanded, columns), columns);
     }
 
     private Emitted emitJoin(Relation.Join join, BitSet neededIds) {
@@ -217,17 +218,17 @@ final class PlanEmitter {
         Relation.Aggregate pruned = new Relation.Aggregate(
                 aggregate.input(),
                 aggregate.keys(),
-                select(aggregate.columns(), positions),
-                select(aggregate.calls(), positions));
+                selectElements(aggregate.columns(), positions),
+                selectElements(aggregate.calls(), positions));
         if (pruned.keys().isEmpty()) {
             pruned.calls().stream()
                     .filter(call ->
                             call.function().equals("min") || call.function().equals("max"))
                     .forEach(call -> orderColumnIds.or(ColumnSets.collectIds(call.arguments())));
         }
-        Emitted input = emit(pruned.input(), Relations.collectOwnIds(pruned));
+        Emitted input = emitRelation(pruned.input(), Relations.collectOwnIds(pruned));
         List<AggregateCall> calls = pruned.calls().stream()
-                .map(call -> Relations.mapCall(call, expression -> resolve(input, expression)))
+                .map(call -> Relations.mapCall(call, expression -> resolveColumns(input, expression)))
                 .toList();
         return Emitted.of(
                 new Plan.Aggregate(input.plan(), resolveAll(input, pruned.keys()), calls),
@@ -259,7 +260,7 @@ final class PlanEmitter {
                 columns);
     }
 
-    private Plan project(Emitted input, List<? extends Expression> outputs) {
+    private Plan projectOutputs(Emitted input, List<? extends Expression> outputs) {
         List<Expression> expressions = resolveAll(input, outputs);
         if (input.plan().equals(UNIT)) {
             return new Plan.Values(List.of(expressions), getTypes(expressions));
@@ -270,7 +271,7 @@ final class PlanEmitter {
         return isIdentity ? input.plan() : new Plan.Project(input.plan(), expressions);
     }
 
-    private Expression resolve(Emitted input, Expression expression) {
+    private Expression resolveColumns(Emitted input, Expression expression) {
         Expression resolved = Expressions.rewrite(
                 expression,
                 node -> node instanceof Column column
@@ -280,11 +281,11 @@ final class PlanEmitter {
     }
 
     private List<Expression> resolveAll(Emitted input, List<? extends Expression> expressions) {
-        return Relations.mapAll(expressions, expression -> resolve(input, expression));
+        return Relations.mapAll(expressions, expression -> resolveColumns(input, expression));
     }
 
     private @Nullable Expression resolveConjunction(Emitted input, List<Expression> conjuncts) {
-        return conjuncts.isEmpty() ? null : resolve(input, Expressions.combineConjuncts(conjuncts));
+        return conjuncts.isEmpty() ? null : resolveColumns(input, Expressions.combineConjuncts(conjuncts));
     }
 
     private static BitSet addIds(BitSet ids, List<? extends Expression> expressions) {
@@ -306,7 +307,7 @@ final class PlanEmitter {
                 .toList();
     }
 
-    private static <T> List<T> select(List<T> elements, List<Integer> positions) {
+    private static <T> List<T> selectElements(List<T> elements, List<Integer> positions) {
         return positions.stream().map(elements::get).toList();
     }
 
