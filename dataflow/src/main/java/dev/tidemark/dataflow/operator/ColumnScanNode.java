@@ -27,7 +27,8 @@ record ColumnScanNode(TableAccess access, List<Integer> columns, Node wholeRows)
     }
 
     private ReadSpec createSpec(KeyCondition condition, StatementContext context) {
-        ReadSpec rows = access.createSpec(condition, context);
+        // The spec of the condition itself has no filter if that turns out to be a primary key.
+        ReadSpec rows = access.createSpec(KeyCondition.ALL, context);
         return new ReadSpec(rows.tableId(), condition, rows.filter(), new ReadSpec.Columns(columns));
     }
 

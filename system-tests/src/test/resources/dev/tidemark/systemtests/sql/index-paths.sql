@@ -16,6 +16,8 @@ SELECT id FROM parcels WHERE depot IS NULL AND dock > 3
 SELECT id FROM parcels WHERE depot IS NULL AND dock IN (1, 2)
 SELECT id FROM parcels WHERE depot IS NULL OR depot = 2
 SELECT id FROM parcels WHERE depot IS NOT DISTINCT FROM NULL AND dock IS NOT DISTINCT FROM 2
+SELECT code FROM parcels WHERE id IS NOT DISTINCT FROM 1 AND dock = 2
+SELECT code FROM parcels WHERE id IS NOT DISTINCT FROM 2 AND dock = 2
 SELECT id FROM parcels WHERE depot = NULLIF(1, 1) AND dock > 3
 SELECT id FROM parcels WHERE code IS NULL ORDER BY id DESC LIMIT 3
 SELECT id FROM parcels WHERE code IS NULL ORDER BY at, id LIMIT 3
