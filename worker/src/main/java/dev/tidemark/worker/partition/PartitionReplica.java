@@ -8,7 +8,6 @@ import dev.tidemark.log.LogEntry;
 import dev.tidemark.worker.store.CorruptDataException;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
-import dev.tidemark.worker.store.MergePacer;
 import dev.tidemark.worker.store.RecordFile;
 import dev.tidemark.worker.store.RunDirectory;
 import dev.tidemark.worker.table.DeltaBatch;
@@ -184,15 +183,13 @@ public final class PartitionReplica implements AutoCloseable {
             if (pin == null) {
                 return;
             }
-            MergePacer pacer = tasks.pools().mergePacer;
             for (Keyspace keyspace : getKeyspaces()) {
                 if (keyspace.needsUnpacedMerges()) {
-                    pacer.suspend();
+                    tasks.pools().mergePacer.suspend();
                 }
                 Keyspace.Compaction compaction = keyspace.planCompaction(horizon);
                 if (compaction != null) {
-                    tasks.execute(
-                            tasks.pools().getMergePool(compaction.inputBytes()), () -> compaction.run(pacer::pause));
+                    tasks.executeMerge(compaction);
                 }
             }
             hasCompactionBacklog = getKeyspaces().stream().anyMatch(Keyspace::hasCompactionBacklog);

@@ -2,12 +2,14 @@ package dev.tidemark.worker.partition;
 
 import dev.tidemark.core.FailStop;
 import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RunDirectory;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the background tasks of one replica, each under a pin of its directory. Corrupt data fails the replica; any other
@@ -16,8 +18,22 @@ import java.util.concurrent.Executors;
 record ReplicaTasks(RunDirectory directory, BackgroundPools pools, CompletableFuture<String> failure) {
     /** Runs {@code task} on {@code pool}. The result fails if the replica is closed or has failed. */
     <T> CompletableFuture<T> submit(Executor pool, Callable<T> task) {
+        return submit(pool, directory.tryPin(), task);
+    }
+
+    void execute(Executor pool, Runnable task) {
+        submit(pool, Executors.callable(task));
+    }
+
+    void executeMerge(Keyspace.Compaction merge) {
+        submit(
+                pools.getMergePool(merge.inputBytes()),
+                directory.tryPinOwnedRuns(),
+                Executors.callable(() -> merge.run(pools.mergePacer::pause)));
+    }
+
+    private <T> CompletableFuture<T> submit(Executor pool, RunDirectory.@Nullable Pin pin, Callable<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        RunDirectory.Pin pin = directory.tryPin();
         if (pin == null) {
             result.cancel(false);
             return result;
@@ -36,9 +52,5 @@ record ReplicaTasks(RunDirectory directory, BackgroundPools pools, CompletableFu
             }
         });
         return result;
-    }
-
-    void execute(Executor pool, Runnable task) {
-        submit(pool, Executors.callable(task));
     }
 }

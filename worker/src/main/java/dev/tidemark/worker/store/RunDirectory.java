@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class RunDirectory implements AutoCloseable {
     private final Queue<Run> garbage = new ConcurrentLinkedQueue<>();
     private final AtomicLong garbageBytes = new AtomicLong();
     private final Deque<Pin> retiredPins = new ArrayDeque<>();
+    private final Pin ownerPin = new Pin();
     private volatile Pin currentPin = new Pin();
     private volatile boolean closed;
 
@@ -107,6 +109,19 @@ public final class RunDirectory implements AutoCloseable {
                 return null;
             }
         }
+    }
+
+    /**
+     * Like {@link #tryPin}, for a task that owns every run it reads. It delays only {@link #close}, so a long merge does not
+     * keep the garbage of the other keyspaces on the disk.
+     */
+    public @Nullable Pin tryPinOwnedRuns() {
+        ownerPin.holderCount.incrementAndGet();
+        if (closed) {
+            ownerPin.close();
+            return null;
+        }
+        return ownerPin;
     }
 
     /** Ends one ownership of each of {@code ownedRuns}, which the owner must no longer expose to new readers. */
@@ -200,6 +215,7 @@ public final class RunDirectory implements AutoCloseable {
     }
 
     private synchronized boolean isPinned() {
-        return currentPin.holderCount.get() > 0 || retiredPins.stream().anyMatch(pin -> pin.holderCount.get() > 0);
+        return Stream.concat(Stream.of(ownerPin, currentPin), retiredPins.stream())
+                .anyMatch(pin -> pin.holderCount.get() > 0);
     }
 }

@@ -17,20 +17,16 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.PhaseTimer;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
-import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Horizon;
-import dev.tidemark.worker.store.Keyspace;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Measures one replica with two indexes and an accumulation through loads, reads, updates and repeated sweeps, and checks the
@@ -185,20 +181,7 @@ public final class ReplicaBenchmark {
         Verify.verify(rowCount == expectedCount, "read %s rows; expected %s", rowCount, expectedCount);
     }
 
-    /** Advances {@code since} to the present, runs the merges that are then due, and deletes their inputs. */
     private void mergeLayers() throws IOException {
-        PartitionReplica partition = replica.getReplica();
-        Horizon horizon = new Horizon(log.getLastTimestamp(), 0);
-        log.appendEntry(new ControlRecord.RetentionAdvanced(horizon.since(), 0));
-        log.applyTo(partition);
-        log.truncate(log.getLastTimestamp());
-        partition.writeCheckpoint();
-        for (Keyspace keyspace : partition.getKeyspaces()) {
-            Stream.generate(() -> keyspace.planCompaction(horizon))
-                    .takeWhile(Objects::nonNull)
-                    .forEach(merge -> merge.run(_ -> {}));
-        }
-        partition.writeCheckpoint();
-        partition.getDirectory().deleteUnpinnedRuns();
+        replica.applyAndMerge(log, new Horizon(log.getLastTimestamp(), 0));
     }
 }

@@ -2,15 +2,21 @@ package dev.tidemark.worker.read;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.partition.BackgroundPools;
 import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.store.Horizon;
+import dev.tidemark.worker.store.Keyspace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The only partition of a cluster, in a temporary directory, driven by the test thread. */
@@ -29,6 +35,21 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
     void restart() throws IOException {
         replica.close();
         replica = PartitionReplica.open(0, directory, pools);
+    }
+
+    /** Applies {@code log} and {@code horizon}, runs the merges that are then due, and deletes their inputs. */
+    void applyAndMerge(TestLog log, Horizon horizon) throws IOException {
+        log.appendEntry(new ControlRecord.RetentionAdvanced(horizon.since(), horizon.expiryTimestamp()));
+        log.applyTo(replica);
+        log.truncate(log.getLastTimestamp());
+        replica.writeCheckpoint();
+        for (Keyspace keyspace : replica.getKeyspaces()) {
+            Stream.generate(() -> keyspace.planCompaction(horizon))
+                    .takeWhile(Objects::nonNull)
+                    .forEach(merge -> merge.run(_ -> {}));
+        }
+        replica.writeCheckpoint();
+        replica.getDirectory().deleteUnpinnedRuns();
     }
 
     /** Reads the shortest possible page. */

@@ -115,6 +115,30 @@ class KeyspaceTest {
         assertThat(countRows()).isEqualTo(100_200);
     }
 
+    @Test
+    void runningMergeDoesNotDelayDeletionOfOtherRuns() throws IOException {
+        for (int layer = 0; layer < 4; layer++) {
+            putNewRows(2_000);
+            flushMemtable();
+        }
+        Keyspace other = new Keyspace(directory, OPTIONS, List.of(), 0);
+        other.put(new byte[1], 1, new byte[1]);
+        Run otherRun = other.flushMemtable((Memtable) other.sealMemtable().getFirst(), Horizon.INITIAL)
+                .newest();
+
+        try (RunDirectory.Pin _ = directory.tryPinOwnedRuns()) {
+            keyspace.planCompaction(Horizon.INITIAL).run(_ -> {
+                if (!other.isDropped()) {
+                    other.drop();
+                    directory.scheduleDeletion(directory.drainGarbage());
+                }
+            });
+            directory.deleteUnpinnedRuns();
+            assertThat(directory.findRun(otherRun.getId())).isNull();
+        }
+        assertThat(countRows()).isEqualTo(8_000);
+    }
+
     private int countLayersAfterScans(int scanCount) {
         for (int count = 0; count < scanCount; count++) {
             keyspace.openScan(timestamp).close();
