@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Finds the blocks of a {@link Run} by the prefixes of their first keys. A binary search of the stored index would miss the
- * processor's caches and its TLB at nearly every step. The heap therefore holds a tree above it, of 0.07% of the run's size,
+ * processor's caches and its TLB at nearly every step. The heap therefore holds a tree above it, of half a byte per block,
  * and a search reads a few adjacent cache lines per level.
  */
 final class BlockIndex {

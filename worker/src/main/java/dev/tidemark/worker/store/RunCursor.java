@@ -31,21 +31,29 @@ final class RunCursor extends Cursor {
 
     @Override
     boolean seek(byte[] targetKey, int targetLength, long targetTimestamp) {
+        if (isAheadInCurrentBlock(targetKey, targetLength, targetTimestamp)) {
+            return advanceTo(targetKey, targetLength, targetTimestamp);
+        }
         if (run.isAfterLastKey(targetKey, targetLength)) {
             return false;
         }
-        if (!isAheadInCurrentBlock(targetKey, targetLength, targetTimestamp)) {
-            moveToBlock(findBlock(targetKey, targetLength, targetTimestamp));
-        }
-        if (Keys.compare(key, keyLength, targetKey, targetLength) < 0 && !skipSmallerKeys(targetKey, targetLength)) {
-            return false;
-        }
-        while (compareEntry(targetKey, targetLength, targetTimestamp) < 0) {
-            if (!next()) {
-                return false;
+        moveToBlock(findBlock(targetKey, targetLength, targetTimestamp));
+        return compareEntry(targetKey, targetLength, targetTimestamp) >= 0
+                || advanceTo(targetKey, targetLength, targetTimestamp);
+    }
+
+    /** Like {@link #seek}, from an entry before the target, which is in the current block or starts the next. */
+    boolean advanceTo(byte[] targetKey, int targetLength, long targetTimestamp) {
+        // Ascending look-ups usually ask for the next entry.
+        boolean found = next();
+        while (found) {
+            int comparison = Keys.compare(key, keyLength, targetKey, targetLength);
+            if (comparison > 0 || (comparison == 0 && timestamp <= targetTimestamp)) {
+                return true;
             }
+            found = comparison < 0 ? skipSmallerKeys(targetKey, targetLength) : next();
         }
-        return true;
+        return false;
     }
 
     @Override

@@ -52,8 +52,9 @@ public record RunLayer(Run newest, @Nullable Run superseded, long minTimestamp, 
         if (!isNearby && !newest.mightContain(key, keyHash)) {
             return null;
         }
-        Cursor cursor = reused != null ? reused : new RunCursor(newest);
-        if (!cursor.seekVersion(key, Long.MAX_VALUE)) {
+        RunCursor cursor = reused != null ? reused : new RunCursor(newest);
+        boolean found = isNearby ? cursor.advanceTo(key, key.length, Long.MAX_VALUE) : cursor.seek(key);
+        if (!found || cursor.compareKey(key) != 0) {
             return null;
         }
         if (cursor.timestamp <= timestamp) {

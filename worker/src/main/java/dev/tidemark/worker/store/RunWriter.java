@@ -14,6 +14,9 @@ final class RunWriter implements AutoCloseable {
     /** A point read copies, verifies and decodes one block, so blocks are small. The index costs 16 bytes for each. */
     private static final int BLOCK_BYTES = 768;
 
+    /** Index entries are so short that a seek would otherwise spend most of its time decoding them. */
+    private static final int MAX_BLOCK_ENTRY_COUNT = 32;
+
     private static final int WRITE_BYTES = 256 << 10;
     private static final int HASH_BATCH_SIZE = 256;
 
@@ -32,6 +35,7 @@ final class RunWriter implements AutoCloseable {
     private long previousTimestamp;
     private long writtenBytes;
     private int blockStart;
+    private int blockEntryCount;
     private int blockCount;
     private long entryCount;
     private long tombstoneCount;
@@ -66,7 +70,7 @@ final class RunWriter implements AutoCloseable {
         tombstoneCount += entry.isTombstone() ? 1 : 0;
         previousTimestamp = timestamp;
         entryCount++;
-        if (buffer.getLength() - blockStart >= BLOCK_BYTES) {
+        if (++blockEntryCount == MAX_BLOCK_ENTRY_COUNT || buffer.getLength() - blockStart >= BLOCK_BYTES) {
             finishBlock();
         }
     }
@@ -147,6 +151,7 @@ final class RunWriter implements AutoCloseable {
         metadata.writeFixedLong(Keys.getPrefix(entry.key, 0, entry.keyLength));
         metadata.writeFixedLong(writtenBytes + blockStart);
         previousTimestamp = 0;
+        blockEntryCount = 0;
     }
 
     private void finishBlock() {
