@@ -39,9 +39,8 @@ record ReplicaTasks(RunDirectory directory, BackgroundPools pools, CompletableFu
             return result;
         }
         pool.execute(() -> {
-            try (pin) {
-                directory.checkOpen();
-                result.complete(task.call());
+            try {
+                result.complete(callPinned(pin, task));
             } catch (CancellationException _) {
                 result.cancel(false);
             } catch (CorruptDataException e) {
@@ -52,5 +51,13 @@ record ReplicaTasks(RunDirectory directory, BackgroundPools pools, CompletableFu
             }
         });
         return result;
+    }
+
+    /** Closes {@code pin} before the result is known, so that a thread that awaits a checkpoint can delete its garbage. */
+    private <T> T callPinned(RunDirectory.Pin pin, Callable<T> task) throws Exception {
+        try (pin) {
+            directory.checkOpen();
+            return task.call();
+        }
     }
 }
