@@ -29,11 +29,6 @@ final class JoinOperator implements Operator {
     /** The most batches of left rows whose right rows are read at the same time. */
     private static final int MAX_OPEN_PROBES = 8;
 
-    /** A look-up sends a request to every partition, so a large join spreads that cost over several batches. */
-    private static final int BATCHES_PER_LOOKUP = 4;
-
-    private static final int MAX_OPEN_LOOKUPS = 2;
-
     /** The most right changes whose left rows are read together. */
     private static final int MAX_SLICE_SIZE = 4 * Cursors.BATCH_SIZE;
 
@@ -138,7 +133,7 @@ final class JoinOperator implements Operator {
             if (probe == null) {
                 return null;
             }
-            openProbeLimit = Math.min(right.usesLookups() ? MAX_OPEN_LOOKUPS : MAX_OPEN_PROBES, openProbeLimit + 1);
+            openProbeLimit = Math.min(MAX_OPEN_PROBES, openProbeLimit + 1);
             RowIndex matches = probe.request().awaitRows();
             if (!inputSorted && right.prefersKeyOrder()) {
                 pending.addFirst(probe);
@@ -182,16 +177,8 @@ final class JoinOperator implements Operator {
                     }
                     right.changeStrategy(timestamp);
                 }
-                pending.add(startProbe(takeBatches(right.usesLookups() ? BATCHES_PER_LOOKUP : 1)));
+                pending.add(startProbe(batches.next()));
             }
-        }
-
-        private List<Update> takeBatches(int maxBatchCount) {
-            List<Update> updates = new ArrayList<>(batches.next());
-            for (int batchCount = 1; batchCount < maxBatchCount && hasNextBatch(); batchCount++) {
-                updates.addAll(batches.next());
-            }
-            return updates;
         }
 
         private boolean hasNextBatch() {

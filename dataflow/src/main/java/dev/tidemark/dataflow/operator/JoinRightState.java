@@ -143,10 +143,6 @@ final class JoinRightState {
                 : loadedKeys.size() > limits.maxJoinRowCount();
     }
 
-    boolean usesLookups() {
-        return strategy == Strategy.LOOK_UP;
-    }
-
     private boolean supportsLookups() {
         return input.indexed() && (input.resumable() || !execution.isLive());
     }
