@@ -98,4 +98,5 @@ were the worst, on 3 million rows. The first figure is one run and the second a 
 | All rows in order | 5,101 | 4,979 | Encoded sort keys. No measurable gain; kept because a buffered row is smaller |
 
 Still slow: a join of two large tables does one look-up per row (3.5 s for 1.5 million), and `count(DISTINCT)` and a top-k by an
-expression run on one gateway thread. An exchange between workers would fix all three, and has not been built.
+expression run on one gateway thread. An exchange between workers would fix all three, and has not been built;
+[later changes](spilling-and-parallel-queries.md) made them faster without one.
