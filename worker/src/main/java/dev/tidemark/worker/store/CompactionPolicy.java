@@ -12,6 +12,9 @@ final class CompactionPolicy {
     /** All layers are merged when at least one entry in this many can be discarded. */
     private static final int GARBAGE_RATIO = 4;
 
+    /** A deletion is large if it has at least one in this many entries, so a keyspace has at most this many. */
+    private static final int LARGE_DELETION_RATIO = 8;
+
     /** A staged deletion with more runs is rewritten as one, because a scan seeks in each. */
     private static final int MAX_DELETION_RUN_COUNT = 8;
 
@@ -49,8 +52,13 @@ final class CompactionPolicy {
         if (endsWithOldest && !expires && hasExcessGarbage(stored, horizon)) {
             return stored;
         }
-        for (int start = 0; start + MIN_MERGE_WIDTH <= stored.size(); start++) {
-            List<Layer> tier = selectTier(stored.subList(start, stored.size()));
+        long entryCount = stored.stream().mapToLong(Layer::getEntryCount).sum();
+        for (int start = 0, end = 0; start + MIN_MERGE_WIDTH <= stored.size(); start++) {
+            end = Math.max(start, end);
+            while (end < stored.size() && !isRetainedLargeDeletion(stored.get(end), entryCount, horizon)) {
+                end++;
+            }
+            List<Layer> tier = start == end ? List.of() : selectTier(stored.subList(start, end));
             if (tier.size() >= MIN_MERGE_WIDTH) {
                 return tier;
             }
@@ -59,6 +67,14 @@ final class CompactionPolicy {
                 .filter(layer -> layer instanceof DeltaLayer delta && needsRewrite(delta))
                 .limit(1)
                 .toList();
+    }
+
+    /** Merging such a layer now would rewrite all the rows that a merge can discard once {@code since} has passed it. */
+    private static boolean isRetainedLargeDeletion(Layer layer, long totalEntryCount, Horizon horizon) {
+        return layer instanceof DeltaLayer
+                && layer.getMaxTimestamp() > horizon.since()
+                && layer.getByteCount() > MIN_LAYER_BYTES
+                && countTombstones(layer) * LARGE_DELETION_RATIO >= totalEntryCount;
     }
 
     /** Reads rarely find their key in a deletion, and a later merge discards it, so rewriting it first would be wasted. */

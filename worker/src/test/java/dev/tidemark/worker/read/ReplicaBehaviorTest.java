@@ -184,7 +184,12 @@ class ReplicaBehaviorTest {
 
     @Test
     void stagedDeletionIsMergedOnlyOnceItCanBeDiscarded() {
-        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, ROW_COUNT / 2, -1));
+        for (int index = 0; index < 2; index++) {
+            log.addChanges(ITEMS_ID, TestSchema.createInsertions((1 + index) * ROW_COUNT, (2 + index) * ROW_COUNT));
+            applyEntry();
+            replica.getReplica().writeCheckpoint();
+        }
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, 2 * ROW_COUNT, -1));
         long timestamp = applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
         Keyspace rows = replica.getReplica().resolveTable(ITEMS_ID).getKeyspace();
         assertThat(rows.planCompaction(Horizon.INITIAL)).isNull();
@@ -192,7 +197,7 @@ class ReplicaBehaviorTest {
         rows.planCompaction(new Horizon(timestamp, 0)).run(_ -> {});
 
         assertThat(rows.getLayers().stream().mapToLong(Layer::getEntryCount).sum())
-                .isEqualTo(ROW_COUNT / 2);
+                .isEqualTo(ROW_COUNT);
     }
 
     @Test
