@@ -34,11 +34,12 @@ public final class BackgroundPools implements AutoCloseable {
     private volatile long memtableLimitBytes = MIN_MEMTABLE_BYTES;
 
     public BackgroundPools(int threadCount, long memoryBytes) {
-        this.staging = createPool("worker-stage-", Math.max(2, threadCount));
-        this.checkpoints = createPool("worker-checkpoint-", 2);
-        this.smallMerges = createPool("worker-small-merge-", Math.max(1, threadCount / 2));
-        this.largeMerges = createPool("worker-large-merge-", Math.max(1, threadCount / 3));
-        this.builds = createPool("worker-build-", Math.max(1, threadCount / 2));
+        this.staging = createBulkPool("worker-stage-", Math.max(2, threadCount));
+        this.checkpoints = Executors.newFixedThreadPool(
+                2, Thread.ofPlatform().name("worker-checkpoint-", 0).daemon().factory());
+        this.smallMerges = createBulkPool("worker-small-merge-", Math.max(1, threadCount / 2));
+        this.largeMerges = createBulkPool("worker-large-merge-", Math.max(1, threadCount / 3));
+        this.builds = createBulkPool("worker-build-", Math.max(1, threadCount / 2));
         this.mergePacer = new MergePacer(threadCount);
         this.memoryBytes = memoryBytes;
         this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
@@ -77,8 +78,7 @@ public final class BackgroundPools implements AutoCloseable {
         return () -> chunkMemory.release(permits);
     }
 
-    private static ExecutorService createPool(String namePrefix, int threadCount) {
-        return Executors.newFixedThreadPool(
-                threadCount, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    private static ExecutorService createBulkPool(String namePrefix, int threadCount) {
+        return Executors.newFixedThreadPool(threadCount, BulkThreads.createFactory(namePrefix));
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.base.VerifyException;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.worker.partition.BulkThreads;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -52,8 +54,9 @@ public final class ReadService implements AutoCloseable {
         this.pageFaults = new PageFaultMonitor(faultCounter);
         this.replicas = replicas;
         this.waiters = waiters;
-        this.lookUpPool = createPool("worker-look-up-", Math.max(2, threadCount));
-        this.scanPool = createPool("worker-scan-", Math.max(2, threadCount));
+        this.lookUpPool = createPool(
+                Thread.ofPlatform().name("worker-look-up-", 0).daemon().factory(), Math.max(2, threadCount));
+        this.scanPool = createPool(BulkThreads.createFactory("worker-scan-"), Math.max(2, threadCount));
         this.readCounter = meters.counter("tidemark.worker.reads");
         this.scannedRowCounter = meters.counter("tidemark.worker.rows.scanned");
         this.refusalCounter = meters.counter("tidemark.worker.reads.refused");
@@ -190,13 +193,8 @@ public final class ReadService implements AutoCloseable {
         response.complete(refusal);
     }
 
-    private static ExecutorService createPool(String namePrefix, int threadCount) {
+    private static ExecutorService createPool(ThreadFactory factory, int threadCount) {
         return new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_QUEUED_READS),
-                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+                threadCount, threadCount, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_QUEUED_READS), factory);
     }
 }
