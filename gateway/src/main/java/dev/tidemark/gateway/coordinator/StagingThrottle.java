@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class StagingThrottle {
     /** Every stage may send this much per second, so it ends however slow small commits are. */
-    static final long MIN_BYTES_PER_SECOND = 50_000_000;
+    static final long MIN_BYTES_PER_SECOND = 40_000_000;
 
     /** Stages are not slowed up to this mean latency. */
     private static final long LOW_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
