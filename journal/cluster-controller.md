@@ -14,8 +14,12 @@ recovery rule for each pair of phase and failure, such as the target dying or th
 form needs one rule, "remove a replica only while the replication factor is met by others that serve". A seeded
 simulation of failures, joins and drains checks that rule at each change, and convergence afterwards.
 
-The cost is that a rebalancing forgets the initial groups of three workers with the same partitions, so after an
-`add-node` a read of all partitions can need more calls than the minimum.
+At first the cost was that a rebalancing forgot the initial groups of three workers with the same partitions, so after an
+`add-node` a read of all partitions could need more calls than the minimum. `WorkerGroups` now derives the groups from the
+placement: the most frequent disjoint sets of hosts, and then the remaining workers by id. A move adds a whole group before
+it removes anything, and partitions outside any group move first, so no step changes the groups. Grouping by id alone would
+be as stable, but replacing one worker would shift every later group. The simulation asserts that 3k workers end with k
+distinct sets of hosts; latency was not measured. Other worker counts are still balanced by load alone.
 
 ## Retention on the monotonic clock
 

@@ -38,6 +38,14 @@ Version d beat version a in all four simultaneous runs, and is the one that ship
 The remaining hand-offs are JRaft's three ring buffers and the transport's event loops. Removing them means a Raft of our
 own on one thread, which is the next step if the log's millisecond ever matters.
 
+## Segments are filled one page at a time
+
+Linux gives a file folios as large as the writes that create them. Segments were filled with writes of 512 KB, so by
+`/proc/self/io` each later append of 6 KB dirtied 515 to 530 KB. With writes of 4 KB it dirties 10 KB, and filling 32 MiB takes
+51 ms of CPU instead of 13. We expected a faster `fdatasync`, but a lone writer on ext4 showed none: p99 0.34 to 0.42 ms before
+and 0.37 to 0.42 after, in three alternating runs on a shared machine. The change stays because those bytes count toward the
+kernel's limits on dirty memory. Its effect on a loaded cluster was not measured by itself.
+
 ## Small entries during a sweep
 
 2,000 entries/s of 1 KB beside 300 MB/s of chunks, version a, on an idle machine:
