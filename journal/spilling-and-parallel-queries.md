@@ -97,6 +97,8 @@ Each change by itself, from consecutive builds under varying load:
   none came, it tracked nothing. The property test found it at seed 2544, once its limits were made smaller.
 - **Pruned `min` and `max` assumed that retractions come first.** A transaction's own changes come last, so pruning is now limited
   to committed reads. This was found by reading, and was not reproduced.
+- **Selecting columns on the workers lost the filter** when a range turned out to be one primary key, because reads by primary key
+  leave the filter to the gateway. It gave wrong answers, and the tests of that change had missed it.
 - A failed read of spilled values must not become an error row, which a write would record as its outcome. It is thrown.
 
 ## What is left
