@@ -37,8 +37,9 @@ final class FreightSchema {
     static final CountView SHIPMENTS_BY_DEPOT = new CountView("shipments_by_depot", "shipments", "depot_id, status");
     static final CountView EVENTS_BY_DEPOT = new CountView("events_by_depot", "shipment_events", "depot_id");
     static final List<CountView> COUNT_VIEWS = List.of(SHIPMENTS_BY_DEPOT, EVENTS_BY_DEPOT);
-    static final String HELD_SHIPMENTS_QUERY = "SELECT h.shipment_id, h.id AS hold_id, h.reason, s.depot_id, s.status"
-            + " FROM holds h JOIN shipments s ON s.id = h.shipment_id";
+    private static final String HELD_SHIPMENTS_QUERY =
+            "SELECT h.shipment_id, h.id AS hold_id, h.reason, s.depot_id, s.status"
+                    + " FROM holds h JOIN shipments s ON s.id = h.shipment_id";
 
     private FreightSchema() {}
 

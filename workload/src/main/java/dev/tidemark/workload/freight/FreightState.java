@@ -6,10 +6,16 @@ import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.load.CountView;
 import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The state that all sessions of a run share. */
 record FreightState(Dataset dataset, VersionLedger versions, TableLedger tables, Violations violations) {
     private static final Sql CHANGED_VERSIONS = Sql.of("SELECT id, version FROM shipments WHERE version <> 0");
+    private static final String JOIN_VIEW = "held_shipments";
+    private static final long MAX_SAMPLED_ID = 200_000;
 
     /** Initializes the ledgers from the tables, so that a run can follow earlier runs without a new load. */
     static FreightState readInitialState(RetryingClient client, Dataset dataset, Violations violations)
@@ -52,15 +58,25 @@ record FreightState(Dataset dataset, VersionLedger versions, TableLedger tables,
             for (CountView view : FreightSchema.COUNT_VIEWS) {
                 checkView(client, view.name(), "SELECT * FROM " + view.name(), view.getQuery());
             }
-            // The join has millions of rows, so both sides are reduced to checksums per depot, status and reason.
-            String checksums =
-                    "SELECT depot_id, status, reason, count(*), sum(hold_id), sum(shipment_id) FROM %s GROUP BY depot_id, status, reason";
-            checkView(
-                    client,
-                    "held_shipments",
-                    checksums.formatted("held_shipments"),
-                    checksums.formatted("(" + FreightSchema.HELD_SHIPMENTS_QUERY + ") joined"));
+            // Every hold has one shipment, so the join has the totals of the holds.
+            String totals = "SELECT reason, count(*), sum(%s), sum(shipment_id) FROM %s GROUP BY reason";
+            checkView(client, JOIN_VIEW, totals.formatted("hold_id", JOIN_VIEW), totals.formatted("id", "holds"));
+            checkJoinedSample(client);
         }
+    }
+
+    /** Joins on the client, because the server may answer the view and its query with the same plan. */
+    private void checkJoinedSample(RetryingClient client) throws SQLException {
+        Map<@Nullable Object, List<@Nullable Object>> shipmentsById = new HashMap<>();
+        client.read(Sql.of("SELECT id, depot_id, status FROM shipments WHERE id <= ?", MAX_SAMPLED_ID))
+                .rows()
+                .forEach(shipment -> shipmentsById.put(shipment.getFirst(), shipment.subList(1, shipment.size())));
+        StatementResult expected =
+                client.read(Sql.of("SELECT shipment_id, id, reason FROM holds WHERE shipment_id <= ?", MAX_SAMPLED_ID));
+        expected.rows().forEach(hold -> hold.addAll(shipmentsById.getOrDefault(hold.getFirst(), List.of())));
+        expected.describeDifference(
+                        client.read(Sql.of("SELECT * FROM " + JOIN_VIEW + " WHERE shipment_id <= ?", MAX_SAMPLED_ID)))
+                .ifPresent(difference -> violations.report("view", "%s: %s", JOIN_VIEW, difference));
     }
 
     private void checkView(RetryingClient client, String name, String viewQuery, String recomputation)
