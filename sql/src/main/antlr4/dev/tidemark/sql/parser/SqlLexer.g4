@@ -58,7 +58,7 @@ NOT_EQUAL: '<>'; LESS_OR_EQUAL: '<='; GREATER_OR_EQUAL: '>=';
 
 STRING: 'e'? '\'' {scanQuoted();};
 DOLLAR_STRING: '$' (LETTER (LETTER | [0-9])*)? '$' {scanDollarString();};
-PREFIXED_STRING: ('b' | 'x' | 'n' | 'u&') '\'';
+PREFIXED_STRING: ('b' | 'x' | 'n' | 'u&') '\'' {scanQuoted();};
 INTEGER: DIGITS;
 DECIMAL: (DIGITS '.' DIGITS? | '.' DIGITS) EXPONENT? | DIGITS EXPONENT;
 NUMBER_WITH_SUFFIX: (DIGITS ('.' DIGITS?)? | '.' DIGITS) LETTER;

@@ -92,6 +92,7 @@ class StatementParserTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT sum(a) OVER (ORDER BY a ROWS 1 PRECEDING) FROM t  | window frame
             SELECT sum(a) OVER w FROM t                              | named window
+            SELECT x'31' IN (SELECT a FROM t)                        | string literal
             WITH RECURSIVE r AS (SELECT 1) TABLE r                   | WITH RECURSIVE
             WITH d AS (DELETE FROM t RETURNING a) TABLE d            | data-modifying
             SELECT a FROM t GROUP BY GROUPING SETS ((a), ())         | GROUPING SETS
