@@ -27,8 +27,7 @@ record ColumnScanNode(TableAccess access, List<Integer> columns, Node wholeRows)
     }
 
     private ReadSpec createSpec(KeyCondition condition, StatementContext context) {
-        // The spec of the condition itself has no filter if that turns out to be a primary key.
-        ReadSpec rows = access.createSpec(KeyCondition.ALL, context);
+        ReadSpec rows = access.createFilteredSpec(condition, context);
         return new ReadSpec(rows.tableId(), condition, rows.filter(), new ReadSpec.Columns(columns));
     }
 

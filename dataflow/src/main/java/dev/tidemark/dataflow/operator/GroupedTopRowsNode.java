@@ -92,7 +92,7 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
         private boolean areSampledGroupsLarge(KeyCondition.Equal condition, long timestamp) {
             long maxRowCount = MAX_SMALL_GROUP_ROW_COUNT + limit;
             return condition.keys().stream().limit(SAMPLED_GROUP_COUNT).allMatch(key -> {
-                ReadSpec group = access.createSpec(
+                ReadSpec group = access.createFilteredSpec(
                         new KeyCondition.Equal(condition.columns(), Set.of(key)), execution.getContext());
                 ReadSpec hint = topRows.createTopRowsSpec(group, maxRowCount + 1, true);
                 return Cursors.tryCollect(execution.getSource().read(hint, timestamp), maxRowCount) == null;

@@ -51,8 +51,7 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
     static ScanNode createForTopRows(
             TableAccess access, List<Expression> projection, List<SortKey> order, RowWindow window) {
         return new ScanNode(access, (condition, context) -> {
-            // Replicas must rank only selected rows, so they need the filter even if the condition is a primary key.
-            ReadSpec rows = access.createSpec(KeyCondition.ALL, context).withCondition(condition);
+            ReadSpec rows = access.createFilteredSpec(condition, context);
             long limit = window.evaluate(context).end();
             if (limit > TopRowsNode.MAX_LIMIT) {
                 return rows;

@@ -114,10 +114,12 @@ final class TableAccess {
     ReadSpec createSpec(KeyCondition condition, StatementContext context) {
         boolean byPrimaryKey =
                 condition instanceof KeyCondition.Equal equal && equal.columns().equals(table.primaryKey());
+        return byPrimaryKey ? new ReadSpec(table.id(), condition, null, null) : createFilteredSpec(condition, context);
+    }
+
+    /** Keeps the filter for any {@code condition}, as a read must whose rows the replicas rank or project. */
+    ReadSpec createFilteredSpec(KeyCondition condition, StatementContext context) {
         return new ReadSpec(
-                table.id(),
-                condition,
-                filter == null || byPrimaryKey ? null : Expressions.bindContext(filter, context),
-                null);
+                table.id(), condition, filter == null ? null : Expressions.bindContext(filter, context), null);
     }
 }

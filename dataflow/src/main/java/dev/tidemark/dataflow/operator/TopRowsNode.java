@@ -88,7 +88,7 @@ record TopRowsNode(
         TopRowsOperator(Execution execution, KeyCondition condition, long limit, int initialSlack) {
             this.initialSlack = initialSlack;
             this.execution = execution;
-            this.selection = access.createSpec(condition, execution.getContext());
+            this.selection = access.createFilteredSpec(condition, execution.getContext());
             this.limit = limit;
             this.output = applyPipeline(_ -> new IntervalScan()).start(execution);
         }
