@@ -46,9 +46,9 @@ public final class BackgroundPools implements AutoCloseable {
         this.chunkMemory = new Semaphore(chunkMemoryBytes);
     }
 
-    /** Divides the memory among the replicas. Each may fill one set of memtables while it writes another. */
+    /** Divides the memory among the replicas. Each may fill one set of memtables while it writes another, and keep half as much in small runs. */
     public void setReplicaCount(int replicaCount) {
-        long share = (memoryBytes - chunkMemoryBytes) / (2L * Math.max(1, replicaCount));
+        long share = 2 * (memoryBytes - chunkMemoryBytes) / (5L * Math.max(1, replicaCount));
         memtableLimitBytes = Math.clamp(share, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
     }
 
@@ -64,6 +64,10 @@ public final class BackgroundPools implements AutoCloseable {
 
     long getMemtableLimitBytes() {
         return memtableLimitBytes;
+    }
+
+    long getHeapRunLimitBytes() {
+        return memtableLimitBytes / 2;
     }
 
     /** Accounts for chunks that wait for their batch to fill, and returns whether all such chunks are within their share. */

@@ -59,8 +59,7 @@ public final class PartitionReplica implements AutoCloseable {
         if (manifest.partition() != partition) {
             throw new CorruptDataException(path, "it holds partition " + manifest.partition());
         }
-        RunDirectory directory =
-                new RunDirectory(path, manifest.collectRunIds(), () -> pools.getMemtableLimitBytes() / 2);
+        RunDirectory directory = new RunDirectory(path, manifest.collectRunIds(), pools::getHeapRunLimitBytes);
         try {
             return new PartitionReplica(new ReplicaTasks(directory, pools, new CompletableFuture<>()), manifest);
         } catch (CorruptDataException e) {

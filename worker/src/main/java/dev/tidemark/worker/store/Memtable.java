@@ -29,9 +29,9 @@ public final class Memtable implements Layer {
         hashTable = hasHashTable ? new VersionHashTable(versions, expectedKeyCount) : null;
     }
 
-    /** Returns an empty memtable that expects as much data as this one holds, so that its arrays are rarely copied. */
+    /** Returns an empty memtable with half of this one's size, so that it rarely copies its arrays and does not start full. */
     Memtable createSuccessor() {
-        return new Memtable(hashTable != null, versions.getByteCount(), versions.getKeyCount());
+        return new Memtable(hashTable != null, versions.getByteCount() / 2, versions.getKeyCount() / 2);
     }
 
     /** Adds the newest version of {@code key}; a null {@code value} is a tombstone. */

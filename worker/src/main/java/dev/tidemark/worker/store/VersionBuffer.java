@@ -129,10 +129,8 @@ final class VersionBuffer {
         return byteCount;
     }
 
-    /** Omits the unused part of the first allocation, so that a new buffer does not count as full. */
     long getHeapBytes() {
-        int capacity = records.length;
-        return (capacity > expectedByteCount ? capacity : byteCount) + (long) newestVersions.length * Integer.BYTES;
+        return records.length + (long) newestVersions.length * Integer.BYTES;
     }
 
     int getKeyCount() {

@@ -41,9 +41,8 @@ final class VersionHashTable {
         replaceSlot(slots, previous, keyHash << Integer.SIZE | version);
     }
 
-    /** Omits the slots that only the expected keys need. */
     long getByteCount() {
-        return Math.min(slots.length, 4L * keyCount) * Long.BYTES;
+        return (long) slots.length * Long.BYTES;
     }
 
     private void growSlots() {
