@@ -9,38 +9,72 @@ beneath them, at about 6.5 µs per random access. So the question was whether th
 
 ## Options
 
-`RowStoreBenchmark` drives both through one `RowStore` interface and checks every answer. The interface and the RocksDB
-implementation are in the worker's test sources. **RocksDB was compared at that level only: no cluster ever ran on it**,
-and there is no switch for it.
+Both are built. **RocksDB is in commit 35922df**, behind the worker's `Layer` interface and the switch
+`-Dtidemark.rowStore=rocksdb` (or `rocksdb-lz4`); the next commit removes it. It follows the starting design: RocksDB holds rows
+and indexes as of `since`, and newer versions and staged commits lie above it. It passes `ReplicaModelTest`, restarts included.
+It cannot copy a checkpoint to another worker or free a dropped table, and aggregates, history and outcomes stay in runs.
 
-RocksDB had its log off, Bloom filters in files and memtables, hash indexes in blocks, a 2 GiB cache, batched writes and
-file ingestion for the stage. It kept one version of each row, while the sorted runs kept all versions. The figures are
-ns of process CPU per row for 2.5 million rows, in three alternating rounds, on a machine with a load average of 60 to 150.
+RocksDB had its log off, a shared 2 GiB clock cache, Bloom filters in files and memtables, hash indexes in blocks, batched
+writes, file ingestion for large layers, an iterator for ascending gets, and compaction triggered by tombstones. Not tried:
+`multiGet` and range deletions.
 
-| | Sorted runs | RocksDB | RocksDB, LZ4 |
+All figures are from a shared machine with a load average of 70 to 150, so differences below about a third mean nothing.
+
+### One replica
+
+`ReplicaBenchmark`, in ns of process CPU per row or request; three alternating runs. The last column is for the tuning below.
+
+| | Sorted runs | RocksDB | Sorted runs, 0.1.0 |
 |---|---|---|---|
-| Ascending insert | 976, 912, 936 | 984, 1004, 1064 | 1052, 1160, 1148 |
-| Skewed update | 2440, 2500, 3030 | 7030, 6190, 6760 | 7330, 7360, 7470 |
-| Random get | 1890, 2160, 1930 | 7420, 7220, 7120 | 7560, 7190, 7520 |
-| Ascending get, as after an index scan | 296, 368, 248 | 3228, 3648, 3540 | 3460, 2980, 3664 |
-| Absent key | 350, 340, 390 | 1740, 1750, 1420 | 1620, 1680, 1570 |
-| Scan | 100, 112, 108 | 428, 464, 396 | 304, 460, 304 |
-| Staged deletion | 496, 456, 488 | 240, 288, 216 | 264, 280, 256 |
-| First scan after it | 296, 240, 224 | 832, 984, 848 | 816, 680, 776 |
-| Second scan | 112, 96, 88 | 872, 848, 1024 | 792, 920, 728 |
-| Bytes per row | 54 | 62 | 38 |
+| Staged load | 1154, 2488, 750 | 976, 1392, 869 | 1690, 1845, 2261 |
+| Its merge, or ingestion | 666, 761, 392 | 1583, 1583, 1035 | 726, 845, 1083 |
+| Table scan | 71, 107, 47 | 416, 333, 214 | 71, 59, 83 |
+| Index range scan | 190, 190, 119 | 880, 1071, 476 | 142, 190, 238 |
+| Read by primary key | 2000, 2366, 1266 | 5433, 6966, 4066 | 1500, 2333, 1600 |
+| Read by index | 3700, 4800, 2633 | 15666, 15666, 12933 | 4866, 3066, 5166 |
+| Read of an absent index key | 1500, 2400, 1366 | 10100, 7733, 8066 | 1866, 2500, 2266 |
+| Single-row transaction | 3150, 5650, 2850 | 3900, 4550, 3500 | 6300, 5500, 5050 |
+| Its flush and merges | 2000, 1600, 1400 | 3400, 3600, 2100 | 1000, 900, 900 |
+| Sweep of half of the rows | 619, 833, 690 | 976, 904, 1023 | 1142, 833, 1761 |
+| Its merge, or ingestion | 738, 1000, 833 | 1452, 1000, 1047 | 1380, 1238, 1523 |
+| Scan after it | 71, 95, 47 | 761, 928, 833 | 71, 47, 47 |
+| Ten rounds of load, scans and sweep | 5475, 8625, 4400 | 19850, 21350, 18875 | 8725, 7350, 7775 |
+| Scan of the range that they emptied | 1500, 3500, 2000 | 5000, 5500, 9000 | 1000, 1000, 1000 |
+| Bytes per row after the load | 52, 52, 52 | 79, 79, 79 | 51, 51, 51 |
+| Bytes per row at the end | 70, 70, 70 | 177, 177, 177 | 62, 62, 62 |
 
-Not tried for RocksDB: `multiGet`, an iterator for ascending gets, and range deletions. The first two would narrow the gap
-of the ascending gets.
+With LZ4, in three earlier runs, RocksDB's times were the same within the noise. It stored 49, 107 and 49 bytes per row after
+the load, and 108 at the end.
+
+### A cluster
+
+`freight` at scale 0.1 with three sweeps, and then `run micro` with 16 sessions on 1 million rows. One node had the log and one
+the gateway and the worker. History was kept for 5 s instead of 60, which favors RocksDB, because few layers lie above it. Three
+alternating runs at 35922df, all verified.
+
+| | Sorted runs | RocksDB |
+|---|---|---|
+| Cores of the gateway and worker node, steady state | 0.98, 1.01, 0.97 | 1.55, 1.47, 1.51 |
+| Its CPU seconds until the end of the load | 154, 153, 151 | 228, 205, 204 |
+| Correction p99, steady state, ms | 38, 11, 27 | 61, 34, 31 |
+| First sweep of 500,000 rows, s | 2.3, 1.1, 2.2 | 2.3, 2.2, 2.8 |
+| Third sweep, s | 0.77, 0.23, 0.46 | 1.29, 0.67, 0.81 |
+| Worker directory afterwards, MiB | 437, 512, 416 | 612, 617, 607 |
+| Point UPDATEs per second | 3,946, 6,507, 2,490 | 3,538, 6,201, 4,762 |
+| Point reads per second | 8,800, 15,082, 9,583 | 5,732, 17,032, 8,829 |
+
+The last two rows show only the machine's load: the store is a few percent of such a request. About 0.35 of RocksDB's extra half
+core was in its compaction threads.
+
+An earlier comparison, of one keyspace behind an interface made for the benchmark, had RocksDB twice as cheap on a staged
+deletion. That did not carry over: the real stage has to be sorted and kept for its history on either store.
 
 ## Choice
 
-Sorted runs. They are 2 to 5 times cheaper on updates, random reads and scans, and equal on inserts. They lose twice:
-
-- A staged deletion costs twice as much. The runs hold the retracted rows, which a catch-up needs anyway, and are rewritten
-  once; RocksDB was given sorted keys alone and left them unmerged.
-- They take 42% more space than RocksDB with LZ4. Blocks of 768 bytes are too small to compress well, and larger ones would
-  slow every look-up, which copies and verifies one block.
+Sorted runs. Reads cost a third of RocksDB's or less, repeated sweeps a third, and a whole node two thirds. Writes are about
+equal. They lose on space against LZ4 for freshly loaded data, by 6% on these narrow rows and by 42% on the wider rows of the
+earlier comparison. Blocks of 768 bytes are too small to compress well, and larger ones would slow every look-up, which copies
+and verifies one block.
 
 The other cost is a storage engine of our own to maintain. `ReplicaModelTest` compares it with full copies of the tables;
 200 further seeds passed once. Of six planted bugs it caught five. The sixth, a deleted range applied to an older read, now
@@ -83,3 +117,62 @@ Bloom filter and the block.
 
 Considered and not built: a lower priority for merge threads, because a descheduled thread delays every JVM safepoint; and
 applying small stages through the memtable, because it moves their work onto the one apply thread.
+
+## Second round of tuning
+
+In a `freight` profile of one node, reads had 8,900 samples, applying 3,500, and flushes and merges 2,200. Seeks in runs alone had
+3,300: an index read or a view read seeks in every layer of every partition.
+
+The first four changes landed together (b30253d). In three alternating `freight` runs on one node, the profile's samples were:
+
+| | Before | After |
+|---|---|---|
+| Applying | 2579, 2428, 2234 | 1330, 1638, 1889 |
+| Reads | 4689, 5326, 4333 | 4159, 3905, 4770 |
+| Checkpoints | 569, 828, 704 | 919, 672, 769 |
+| Merges | 522, 730, 594 | 515, 487, 588 |
+
+So applying is a third cheaper, and **the gain on reads is within the noise**.
+
+| Change | By itself |
+|---|---|
+| A memtable version holds its key and value in one record, and hashed keys are sorted only for a scan or the flush | The only change on the apply path above. Part of the work moved: in the replica benchmark a transaction fell from 5.1–6.3 to 2.9–5.7 µs, and its flush rose from 0.9–1.0 to 1.4–2.0 |
+| A tree on the heap above the block index, and a seek that does not build the keys that it passes | **None measurable**: a random get on 2.5 million rows took 1.35–1.66 µs against 1.47–1.63, and scans went from 12–15 to 16–21 ns per row |
+| Merges once scans have spent their cost on seeks | After a run, the index on `truck_id` had one layer and the aggregate per depot and status two. Not timed |
+| Runs of up to 256 KB on the heap | About two thirds of a partition's files were that small. Not timed |
+| At most 32 entries per block | An index seek fell from 1.31–1.52 to 1.11–1.28 µs, for one more byte per row |
+| Runs written back 1 MiB at a time | Not established: on the loaded machine, the p99 of a concurrent `fdatasync` was 34 to 645 ms with or without it. Syncing 128 MB takes 0.3–0.5 s instead of 0.1 |
+| Merges limited to 32 MiB/s per core | Prompted by 3.5 cores of merges during a sweep on nine nodes. Not measured apart from the changes to staging |
+
+The wrong guess was that the binary search of the block index was the cost of a get. Its upper levels stay cached. What remains
+is three dependent misses of cache and TLB, on the Bloom word (0.3 µs), the index entry (0.3) and the block (0.55), and 0.4 µs of
+decoding. Only huge pages for mapped files or overlapping the look-ups of a request would lower that.
+
+The first version left preallocated memtables and heap runs out of the worker's memory budget. A fault run with a 448 MB heap
+ran out of memory, which 0.1.0 also does, and led to counting them.
+
+## Data larger than memory
+
+On this machine a page fault reads up to 8 MB around the page. After a cold start on 580 MB of rows, uniform point reads fetched
+206 KB each from the disk until all was cached; with more data than memory, that would evict the working set. Large runs are now
+mapped twice, once with `MADV_RANDOM`, and a cursor changes to the other mapping after 32 ascending blocks. The same reads fetch
+4.4 KB each. The cost is a slower start when the data does fit: the Zipf reads that followed ran at 1,516/s instead of 4,627/s
+(one run each). [The manual](../docs/storage.md) has the figures for a table of twice the machine's memory; the earlier mapping
+was not run there.
+
+A fault also stalls every connection of the event loop that takes it. `mincore` before each block would cost a system call per
+look-up, so the worker samples its count of major faults instead, and sends reads to the pools while it rises.
+
+## A merge that outlived its inputs
+
+A merge was planned under one pin and ran under another. If its keyspace was dropped and a whole checkpoint finished between the
+two, its inputs were unmapped, and the node stopped. This was found by reading, and `ReplicaBehaviorTest` reproduces it. A merge
+now owns its inputs. It then needs no ordinary pin either, which had kept all of a replica's garbage on the disk for as long as a
+large merge waited in its queue.
+
+## Growth
+
+`ReplicaGrowthTest` runs 90 rounds of inserts, expiry, staged deletions and outcomes on a table of constant size. After the first
+20 rounds, bytes, files and layers repeat with a period of 12, between 4.7 and 5.7 MB, 21 and 28 files, and 25 and 33 layers. By
+reading, two things are bounded only by time: an index build keeps its replica's garbage until it ends, and a live replica that
+writes no checkpoint keeps the log.
