@@ -71,7 +71,7 @@ deletion. That did not carry over: the real stage has to be sorted and kept for 
 
 ## Choice
 
-Sorted runs. Reads cost a third of RocksDB's or less, repeated sweeps a third, and a whole node two thirds. Writes are about
+Sorted runs. Reads cost about a third of RocksDB's or less, repeated sweeps a third, and a whole node two thirds. Writes are about
 equal. They lose on space against LZ4 for freshly loaded data, by 6% on these narrow rows and by 42% on the wider rows of the
 earlier comparison. Blocks of 768 bytes are too small to compress well, and larger ones would slow every look-up, which copies
 and verifies one block.
@@ -173,6 +173,7 @@ large merge waited in its queue.
 ## Growth
 
 `ReplicaGrowthTest` runs 90 rounds of inserts, expiry, staged deletions and outcomes on a table of constant size. After the first
-20 rounds, bytes, files and layers repeat with a period of 12, between 4.7 and 5.7 MB, 21 and 28 files, and 25 and 33 layers. By
+20 rounds, bytes, files and layers repeat with a period of 12, between 4.7 and 5.7 MB, 21 and 28 files, and 25 and 33 layers. Two
+rounds exceeded that and failed the test: a checkpoint reported its result before it closed its pin, which it now does first. By
 reading, two things are bounded only by time: an index build keeps its replica's garbage until it ends, and a live replica that
 writes no checkpoint keeps the log.
