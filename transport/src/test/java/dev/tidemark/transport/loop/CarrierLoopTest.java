@@ -104,12 +104,10 @@ class CarrierLoopTest {
             slice.run();
         });
         occupyCarrier(scheduler);
-        while (runSlice(scheduler) != Thread.currentThread()) {
-            Thread.sleep(1);
-        }
-        while (runSlice(scheduler) == Thread.currentThread()) {
-            Thread.sleep(1);
-        }
+        Thread thread;
+        do {
+            thread = runSlice(scheduler);
+        } while (thread == Thread.currentThread());
         assertThat(pooledCount).hasValueGreaterThanOrEqualTo(SliceScheduler.POOLED_SLICE_COUNT);
     }
 
@@ -122,17 +120,20 @@ class CarrierLoopTest {
             throw new RejectedExecutionException();
         });
         occupyCarrier(scheduler);
-        while (!wasRejected.get()) {
-            assertThat(runSlice(scheduler).getName()).isEqualTo("test-loop");
-        }
+        assertThat(runSlice(scheduler).getName()).isEqualTo("test-loop");
+        assertThat(wasRejected).isTrue();
     }
 
-    private void occupyCarrier(SliceScheduler scheduler) {
+    /** Runs a slice until its carrier is replaced, and waits until that carrier has ended. */
+    private void occupyCarrier(SliceScheduler scheduler) throws Exception {
+        CompletableFuture<Thread> carrier = new CompletableFuture<>();
         scheduler.execute(() -> {
+            carrier.complete(Thread.currentThread());
             do {
                 spinFor(2 * SliceScheduler.LONG_SLICE_NANOS);
             } while (loop.getRunQueue().isOnCarrier());
         });
+        carrier.get().join();
     }
 
     /** Returns the thread that ran an empty slice. */
