@@ -64,7 +64,8 @@ alternating runs at 35922df, all verified.
 | Point reads per second | 8,800, 15,082, 9,583 | 5,732, 17,032, 8,829 |
 
 The last two rows show only the machine's load: the store is a few percent of such a request. About 0.35 of RocksDB's extra half
-core was in its compaction threads.
+core was in its compaction threads. Universal compaction, a change of one option in `RocksStore`, did not lower that: 0.42 and
+0.37 cores in two runs at a load average of up to 250, both verified.
 
 An earlier comparison, of one keyspace behind an interface made for the benchmark, had RocksDB twice as cheap on a staged
 deletion. That did not carry over: the real stage has to be sorted and kept for its history on either store.
