@@ -57,7 +57,8 @@ at once with 40001, and in the last round only sweeps took more than 10 s. Conti
 ## Seen and left
 
 - A 20,000-row `INSERT ... SELECT` that overlaps another sweep still takes above 10 s at times on these machines. One catch-up
-  takes 100 to 200 ms there, and reservations of a whole table are limited to 5% of the time.
+  takes 100 to 200 ms there, and reservations of a whole table are limited to 5% of the time. Such statements
+  now [take turns](staged-statements.md#overlapping-statements).
 - With views and indexes being built and dropped, a partition of 26 MB had about 300 run files, most below 10 KB. Copying it took 5 to
   13 s, and the slowest recovery took 111 s, against the checker's limit of 120 s.
 - Twice, around a kill of two of five nodes, writes stalled for 2.2 and 2.3 s. Both runs had `worker-down-seconds=2`; we did not trace them.

@@ -38,7 +38,7 @@ Less inlining costs about 5% in the steady state, and huge pages recover it. Bot
 ## What did not work
 
 - **Generational Shenandoah with huge pages**, to get compressed references and fewer TLB misses: 3.6 vCPUs per worker instead of 2.4, and a median of 30 to 90 ms. ZGC stays.
-- **A higher nice value for scan and merge threads.** p99 during the sweep was 56 to 80 ms per second, against 43 to 106 ms without it: no difference. It is also hazardous, because a thread that such a thread starts, such as a carrier of virtual threads, inherits the value for good.
+- **A higher nice value for scan and merge threads.** p99 during the sweep was 56 to 80 ms per second, against 43 to 106 ms without it: no difference. It is also hazardous, because a thread that such a thread starts, such as a carrier of virtual threads, inherits the value for good. A [later measurement](staged-statements.md#throttle-and-thread-priority) did show a gain.
 - **Forcing large runs to disk every 2 MB**, because the log's `fdatasync` has a p99 of 6 ms on the disk that it shares with six workers. The p99 was 7 ms with it.
 - **Fewer carrier threads** (3 instead of 8 per node): a median of 5 to 6 ms against 7 ms, in a run that had two other changes. Not adopted without a measurement of its cost at peak throughput.
 - **A cold start** takes 25 to 35 s at full load, during which nine JVMs compile the same code and latency is 50 ms to 1 s. The ahead-of-time cache of JDK 25 was not tried.

@@ -1,0 +1,90 @@
+# The cost of a sweep, and its effect on small commits
+
+## Problem
+
+A sweep of 5 million rows took 5.5 s under `freight`, and the hold writers fell seconds behind. A hold writer has one
+connection and sends every 10 ms, so its backlog grows as soon as its mean latency passes 10 ms. Nothing makes it wait for the
+sweep: its latency rose with that of all other commits, whenever less than about 15% of the processors were idle.
+
+Unless noted, figures are from three nodes on a shared machine with a load average of 25 to 340 on 32 cores, so only CPU time
+is compared. The statements are in [docs/large-statements.md](../docs/large-statements.md).
+
+## Roofline
+
+A swept row is about 30 bytes. It is read once (0.3 µs), passes through three log replicas as bytes, and becomes three
+run entries on each of three replicas. Appending an entry to a run takes about 0.08 µs, so the floor of this design is about
+1.5 µs per row. The release took 11.3 µs (3 million rows, third of three rounds):
+
+| Threads | Release, s | With large batches and encoding on workers, s |
+|---|---|---|
+| Sorting chunks | 10.6 | 6.8 |
+| Merges, before and after the commit | 8.9 | 4.9 |
+| Gateway | 1.5 | Below 0.4 |
+| Scans | 1.4 | 2.0 |
+
+We had expected the single gateway thread to be the problem. It bounded the duration, but was 4% of the CPU time.
+
+## Changes
+
+| Problem | Change | Effect by itself |
+|---|---|---|
+| Batches of 256 KB: creating files took 17% of the sorting, and the batches were merged before the commit. Each row was decoded into objects | Batches of up to 4 MiB, keys derived from encoded rows, a radix sort of key prefixes | The first two rows of the table above |
+| The gateway decoded, evaluated and encoded every row | Workers evaluate the plan's filters and projections on each page | The last two rows |
+| With larger batches, the commit would wait longer for the last one | `PREPARE_STAGE` | Not timed; a test shows that the commit then writes no run |
+| The deletion's layer was rewritten right after the commit | Delta runs count their retractions, and a deletion is left as it is | The remaining 4.9 s of merges |
+| Under `freight` that layer completed a tier, so the whole table and its indexes were merged, although nothing could be discarded for 60 s | A large deletion stays out of tiers until `since` passes it | Large merges in the 5 s after a sweep of 2 million rows: 14 s of CPU before, none among the busiest threads after (one run each; merges were also paced in the second) |
+
+Together, in three alternating runs on 2 million rows, a DELETE went from 14.3, 11.6 and 13.9 µs per row to 6.7, 6.0 and 6.1, and an
+INSERT from 16.0, 12.3 and 14.5 to 10.5, 10.5 and 10.8. The merge that discards the rows a minute later is in neither figure.
+
+Workers run the plan's operators one by one instead of a collapsed expression, and return any row that fails. A collapsed
+expression can omit an error that the dataflow raises, and a later catch-up would then retract an error that was never added.
+
+## Throttle and thread priority
+
+Nine nodes on an idle 32-vCPU machine, at commit ec04ada, which still had the merge after the commit and a minimum rate of 50 MB/s.
+`freight` ran at the rates of scale 1 with 10 million holds, but only 3 million shipments. Each cell lists three runs, alternating,
+after one warm-up sweep; all verified.
+
+| Throttle | Nice | Sweep, s | Correction p99 during it, ms | Hold writer p99 during it, ms | In the next 4 s |
+|---|---|---|---|---|---|
+| No | 0 | 2.4, 2.2, 1.9 | 120, 43, 38 | 2,834, 635, 643 | 3,391, 610, 1,016 |
+| No | 5 | 2.1, 2.3, 2.2 | 34, 28, 26 | 367, 377, 297 | 449, 82, 659 |
+| Yes | 0 | 2.8, 3.0, 3.0 | 23, 33, 23 | 61, 422, 108 | 709, 1,229, 1,409 |
+| Yes | 5 | 2.6, 3.3, 2.7 | 21, 34, 22 | 36, 1,171, 47 | 350, 1,901, 688 |
+
+In the second throttled run the virtual processors waited 49 s for the host's, against 3 and 14 s in the others. Both mechanisms
+are kept, and the minimum rate became 40 MB/s. The last column led to the last change of the previous table. An earlier
+trial had found no gain from a nice value, when the sweep cost twice the CPU time.
+
+Rejected:
+
+- **`SCHED_IDLE`** was not tried. A preempted thread delays every safepoint of its JVM, and with that policy it may not run for long.
+- **A time slice of 20 ms for bulk threads** (`sched_setattr`), so that waking threads preempt them. In a C program on the shared machine, the mean
+  wake-up delay beside busy threads was 2.3, 1.2 and 1.1 ms, against 2.6, 1.2 and 0.7 by default and 1.4, 0.9 and 0.5 with nice 5.
+
+## Overlapping statements
+
+A staged commit makes the next catch-up of every other large statement on its table long, and a long catch-up gets no reservation.
+A slow `INSERT ... SELECT` thus lost against faster sweeps until, after eight attempts, it reserved anyway. With `StageTurns`,
+ten such inserts against three sessions of staged UPDATEs take at most 4 attempts each in `CommitScenarioTest`, instead of 8 to 10.
+Waiting statements poll instead of being deferred in the sequencer, so they stay caught up and no call reaches its timeout.
+In one history run of 40 s at a load average of 117, the slowest of 56 sweeps took 5.7 s.
+
+A trace of that run showed one more defect: a catalog change did not restart the measurement of the catch-up, so the next
+attempt asked for no reservation.
+
+## Heap
+
+With 256 MiB heaps at ec04ada or shortly after, the largest live heap of any node was 117 to 131 MiB for 0.5 million rows, 145 to 163 for
+2 million and 163 to 176 for 5 million (three runs each). A tenth run, of 7.2 million rows at 5a960ec, ended in an `OutOfMemoryError`.
+We did not find which buffer peaked; the fixed budgets of the log, the tail and the worker together exceed that heap. With 512 MiB,
+the rise during a sweep was 35, 52, 58 and 72 MiB for 0.5, 2, 5 and 10 million rows. Longer sweeps get more samples, which
+favors a higher maximum, so these figures bound the growth without showing that it is zero.
+
+## What is left
+
+- Sorting costs 0.8 µs per row and replica, three times its floor. Each replica repeats it.
+- In the history run, validating new keys and building the request took 30 to 90 ms of a reserved catch-up, and reading the changes 10 to 40 ms.
+  Validation writes runs for a few corrections. Overlapping statements still queue for the 5% share of whole-table reservations.
+- `INSERT ... SELECT` over `generate_series` still runs on one gateway thread, at about 1 µs per row.
