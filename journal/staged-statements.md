@@ -3,8 +3,8 @@
 ## Problem
 
 A sweep of 5 million rows took 5.5 s under `freight`, and the hold writers fell seconds behind. A hold writer has one
-connection and sends every 10 ms, so its backlog grows as soon as its mean latency passes 10 ms. Nothing makes it wait for the
-sweep: its latency rose with that of all other commits, whenever less than about 15% of the processors were idle.
+connection and sends every 10 ms, so its backlog grows as soon as its mean latency passes 10 ms. It takes no lock that the sweep
+holds: its latency rose with that of all other commits, while only 5 to 25% of the processors were idle.
 
 Unless noted, figures are from three nodes on a shared machine with a load average of 25 to 340 on 32 cores, so only CPU time
 is compared. The statements are in [docs/large-statements.md](../docs/large-statements.md).
