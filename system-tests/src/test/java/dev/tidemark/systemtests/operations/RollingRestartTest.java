@@ -39,7 +39,7 @@ class RollingRestartTest extends ThreeNodeFixture {
         int leaderId = cluster.getLeaderId();
         for (int offset = 0; offset < NODE_COUNT; offset++) {
             int nodeId = 1 + (leaderId - 1 + offset) % NODE_COUNT;
-            Future<JsonNode> counters = startFreight(formatUrl(other -> other != nodeId));
+            Future<JsonNode> counters = startFreight(formatUrl(other -> other != nodeId), DURATION_SECONDS);
             LocalNode.stopAll(List.of(cluster.getLocalCluster().getNode(nodeId)));
             assertThat(counters).as("the load outlasts the shutdown").isNotDone();
             cluster.startStoppedNodes();
@@ -52,14 +52,25 @@ class RollingRestartTest extends ThreeNodeFixture {
 
     @Test
     void losesNoWriteOfTheSessionsThatItCloses() throws Exception {
-        Future<JsonNode> counters = startFreight(formatUrl(_ -> true));
+        long reconnectCount = restartUnderLoad(DURATION_SECONDS);
+        if (reconnectCount == 0) {
+            // On a busy machine the load can end before the command has stopped its first node.
+            reconnectCount = restartUnderLoad(4 * DURATION_SECONDS);
+        }
+
+        assertThat(reconnectCount).isPositive();
+    }
+
+    /** Restarts every node, checks that the load verified and abandoned nothing, and returns its number of reconnects. */
+    private long restartUnderLoad(int durationSeconds) throws Exception {
+        Future<JsonNode> counters = startFreight(formatUrl(_ -> true), durationSeconds);
         cluster.runClusterCommand("restart").getSuccessfulOutput();
-        assertThat(counters.get().get("reconnects").asLong()).isPositive();
         assertThat(counters.get().get("abandoned").asLong()).isZero();
+        return counters.get().get("reconnects").asLong();
     }
 
     /** Returns once the load has run for a second. The result holds the error counts of a run that verified. */
-    private Future<JsonNode> startFreight(String url) throws Exception {
+    private Future<JsonNode> startFreight(String url, int durationSeconds) throws Exception {
         Path latencyFile = Files.createTempFile(directory, "latency", ".csv");
         FutureTask<JsonNode> run = new FutureTask<>(() -> new ObjectMapper()
                 .readTree(CommandResult.runTidemark(
@@ -70,7 +81,7 @@ class RollingRestartTest extends ThreeNodeFixture {
                                 "--url=" + url,
                                 "--scale=" + 10 * SCALE,
                                 "--warmup=0",
-                                "--duration=" + DURATION_SECONDS,
+                                "--duration=" + durationSeconds,
                                 "--sweeps=0",
                                 "--latency-csv=" + latencyFile)
                         .getSuccessfulOutput())
