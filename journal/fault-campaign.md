@@ -1,6 +1,6 @@
 # The fault campaign
 
-The figures of the current version are in [docs/promises.md](../docs/promises.md). Each round was twelve runs of 540 s, each on
+The figures of the current version are in [docs/promises.md](../docs/promises.md). Each round before release 0.1.0 was twelve runs of 540 s, each on
 a saturated virtual machine of 8 cores; speeds differ by up to a factor of 2 between those machines. From the third round on, five runs
 had `worker-down-seconds=2` and `history-retention-seconds=20`, so that faults also hit re-replication and truncation.
 
@@ -64,3 +64,72 @@ at once with 40001, and in the last round only sweeps took more than 10 s. Conti
 - Twice, around a kill of two of five nodes, writes stalled for 2.2 and 2.3 s. Both runs had `worker-down-seconds=2`; we did not trace them.
 - JRaft throws a `NullPointerException` (`curCopier`) when the leader repeats an InstallSnapshot that is still loading. The
   leader's next attempt succeeds.
+
+## Release 0.1.0: stalls and power losses
+
+These figures were in the manual of that release, and have been replaced there by those of 0.2.0.
+
+| Load | Faults | Count | Median | Worst |
+|---|---|---|---|---|
+| `history` campaign, a482dfb | The leader | 43 | 0.74 s | 1.19 s |
+| `history` campaign, a482dfb | Another node | 20 | 0.04 s | 0.56 s |
+| `freight` at scale 0.1, c9a839e, five machines with all roles | The leader | 11 | 0.67 s | 1.52 s |
+
+Four runs on 11df92a, 5c27f11 and a482dfb had 16 power losses of all nodes and 3 of two nodes, with no violation. Writes resumed within 12.8 s.
+
+## Release 0.2.0
+
+The commit path was rewritten while these ran, with the [extended checker](history-checker.md#what-the-first-version-could-not-see). All runs shared
+one machine of 32 cores with builds and benchmarks, at a load average of 80 to 330 and at lower priority than some of them. The campaign is
+therefore a seventh of the size of an earlier round, and its stalls say little about an idle machine.
+
+| Commit | Runs | Statements | Faults | Violations | Stall after a fault of the leader, median / worst | Sweeps above 10 s |
+|---|---|---|---|---|---|---|
+| ae3ad4f, 4c02908, 9e52d5c | 3 | 513,393 | 46 | 0 | 0.73 / 1.07 s | 24 of 702 |
+| b8ce537, heaps of 448 MB | 1 | 102,714 | 11 | 1 `node_crash` | | |
+| abd1ff8 | 4 | 929,116 | 64 | 0 | 1.08 / 1.72 s | 108 of 797 |
+
+One more run, on 8021f55, ended without a result after 88,370 statements, because we deleted its working directory. All 32 planted bugs were
+detected at 20b0bbb, which differs from abd1ff8 by one JVM option. The upgrade from 0.1.0 was checked twice, to 44c89d8 and to abd1ff8.
+
+### A request id that could commit twice
+
+This was found by reading, before any release. The transactions of a pipeline share one outcome row, written at the last one's timestamp,
+but the sequencer marked each id at its own. A request that read between the two saw neither. A session gets such a read timestamp by resubmitting
+only the first transaction, twice in a few milliseconds. The checker resubmits whole pipelines, so it could not have found this. `SequencerTest` and the
+planted bug `rule-8-shared-outcome-row` now cover it.
+
+### A leader that ran out of heap
+
+Heaps were made small to reach the join strategies for many keys. The leader then stopped with `OutOfMemoryError` while a follower
+recovered from `old_disk`. Our first guess was the new heap structures of the row store, but release 0.1.0 crashed in the same way. Class
+histograms showed only `byte[]`. A heap dump at the crash, with each object attributed to its shortest path from a root, gave:
+
+| Owner, of 248 MB reachable in a heap of 368 MB | MB |
+|---|---|
+| JRaft's thread-local pool of `ByteBufferCollector` | 83 |
+| The sequencer's tail | 42 |
+| The log's entry cache | 31 |
+| Small runs on the heap | 11 |
+
+The pool keeps up to 256 buffers of up to 4 MB for each thread, whatever the size of the heap. `config/node.jvm.options` now turns it off.
+
+| Version | Heap | Seed | Result |
+|---|---|---|---|
+| b8ce537 | 448 MB | 1201 | Crash |
+| b8ce537 | 448 MB | 1202 | Verified, with a full heap and thousands of allocation stalls |
+| 0.1.0 | 448 MB | 1202 | Crash |
+| 289192f | 368 MB | 1203 | Crash after 29,000 statements |
+| 289192f without the pool | 368 MB | 1204 | Verified, 92,000 statements |
+| abd1ff8, which also counts the row store's new structures | 448 MB | 1201 | Verified, at less than half of the first run's rate |
+
+These are single runs, so they do not show that the crash is gone. The limits of the tail, the worker, admission and dataflows still add up to more than
+the heap, and no test fills them together. The manual asks for 1 GiB.
+
+### Seen and left
+
+- Under `freight` with log-only nodes, a killed leader's successor was elected after 0.1 to 0.2 s in the two cases that we traced, and corrections waited 0.9 and
+  1.7 s. Release 0.1.0 had 1.8 and 1.2 s in the same script. We suspect sequencer code that the new leader has never run, but did not profile it.
+- A sweep of 20,000 rows that joins a `max` view of a contended table takes 1 s alone, and often more than 10 s under the checker's load. Its
+  read set is that whole table, so the limit on whole-table reservations is the likely cause.
+- Eight small operations of the final campaign took 10 to 13 s. We did not trace them.
