@@ -1,6 +1,10 @@
 # Statement shapes on 30 million rows
 
-`docs/views.md` times each shape on 30,000 and 3 million shipments. This run checks whether anything changes at 30 million. It used the same two scripts on three nodes of an idle 32-vCPU machine, once per size, with a cold JIT.
+`docs/views.md` has the current table.
+
+## A first run, on release 0.1.0
+
+It used the two scripts of that page on three nodes of an idle 32-vCPU machine, once per size, with a cold JIT.
 
 **The statements started right after `CREATE MATERIALIZED VIEW`, which returns before the view is built.** At 30 million rows the first statements therefore shared the machine with four view builds, and those that read a view probably computed it from its inputs. The run does not separate that from their steady cost.
 
@@ -49,7 +53,21 @@
 
 No statement that selects base rows by key, index or LIMIT grew with the table by more than a factor of 6, against 1,000 times the rows.
 
+## Warm, with built views
+
+With built views, and before any change to them, the UPDATE that reads an aggregate view took 41, 14 and 7 ms: its 4.2 s were the
+build. The one that reads an aggregate over a join still took 1,589, 1,145 and 910 ms. Shapes that read a view through a join, or read
+all of it in a write, were missing from the script and proved worse still. `materialized-views.md` has the fixes and their figures.
+
+The table in `docs/views.md` is from commit 289192f. The machine was shared, and the cluster ran at a lower priority. The load average
+was 76, 287 and 203 at the end of the three runs on 30 million rows, 170 to 195 in its sweeps, and 163 on 30,000 rows. The first run was
+the fastest in every scan, by up to 9 times, so the table says little about an idle machine and cannot be compared with the run above.
+
 ## What is left
 
-- Repeat the view rows after the builds have finished. A write that reads a join view computes its groups from the base tables in any case, so it will stay proportional to the size of a group.
-- Whatever one gateway thread evaluates is slow at this size: joins of two large tables, `count(DISTINCT)`, and the 73 s of the `INSERT ... SELECT` that loaded the shipments.
+- A read by key of an aggregate over a join took 11 to 15 s just after a sweep, against 549 ms in the run above: it waited for the
+  maintainer. The likely cause is the smaller heap, 2.6 GB. The join then tracks fewer keys than a depot's 60,000 shipments, tries to load
+  all holds, and exceeds the reader's budget of 160,000 rows. This is not confirmed; a node of the run with a larger heap failed to start.
+- Counting a whole key join view is now the join itself, 7.7 s at best, where the stored rows took 3.1 s in the run above.
+- A `max` view is read with one request per group, and a write reads the groups one after another.
+- A write that reads a filter over one table ignores its stored rows, and scans the table unless the filter is indexed.
