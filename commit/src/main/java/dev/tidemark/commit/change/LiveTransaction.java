@@ -233,15 +233,18 @@ public final class LiveTransaction implements AutoCloseable {
 
     private void finishStatement(LiveStatement statement) {
         error = statement.resolve(catalog);
-        for (TableChanges changes : statement.getChanges()) {
-            error = error == null ? findKeyCollision(changes) : error;
+        ExecutablePlan plan = statement.getPlan();
+        TableDefinition table = plan == null ? null : plan.getTargetTable();
+        // The overlay lacks changes of an unreadable table, so only the workers can check its keys, in the stage.
+        if (table == null || !unreadableTableIds.contains(table.id())) {
+            for (TableChanges changes : statement.getChanges()) {
+                error = error == null ? findKeyCollision(changes) : error;
+            }
         }
         if (error != null) {
             return;
         }
 
-        ExecutablePlan plan = statement.getPlan();
-        TableDefinition table = plan == null ? null : plan.getTargetTable();
         if (statement.getUpdates() == null && table != null) {
             unreadableTableIds.add(table.id());
         }

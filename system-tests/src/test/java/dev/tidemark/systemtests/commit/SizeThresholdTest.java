@@ -4,8 +4,10 @@ import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.core.Limits;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Date-range DELETEs just below, at and above the sizes at which a statement is staged, widens its read set or spills. */
+/** DELETEs just below, at and above the sizes at which a statement is staged, widens its read set or spills. */
 class SizeThresholdTest extends ThreeNodeFixture {
     @Test
     void deletesAroundEveryThresholdAreExact() throws SQLException {
@@ -46,6 +48,31 @@ class SizeThresholdTest extends ThreeNodeFixture {
                             .isEqualTo(5);
                 }
             }
+        }
+    }
+
+    @Test
+    void reinsertsKeysAfterADeleteThatIsTooLargeToRead() throws SQLException {
+        try (Connection connection = cluster.connect()) {
+            executeAll(
+                    connection,
+                    "CREATE TABLE docks (id int PRIMARY KEY, code int UNIQUE)",
+                    "CREATE TABLE reloads (id int PRIMARY KEY, total int)",
+                    "INSERT INTO reloads VALUES (1, 0)",
+                    "INSERT INTO docks SELECT n, n FROM generate_series(1, " + Limits.MAX_READABLE_WRITE_ROWS
+                            + ") AS n",
+                    "SET tidemark.pipeline_mode = 'atomic'");
+            String reload = "INSERT INTO docks VALUES (0, 0); DELETE FROM docks WHERE id <> 3;"
+                    + " INSERT INTO docks VALUES (0, 0), (1, 2); %s UPDATE reloads SET total = total + 1";
+            for (String duplicate : List.of("(1, 2)", "(3, 4)", "(4, 3)")) {
+                assertThatThrownBy(() ->
+                                executeAll(connection, reload.formatted("INSERT INTO docks VALUES " + duplicate + ";")))
+                        .hasFieldOrPropertyWithValue("SQLState", "23505");
+            }
+            executeAll(connection, reload.formatted(""));
+            assertThat(listRows(
+                            connection, "SELECT id, code, total FROM docks, (SELECT total FROM reloads) r ORDER BY 1"))
+                    .containsExactly(List.of("0", "0", "1"), List.of("1", "2", "1"), List.of("3", "3", "1"));
         }
     }
 }
