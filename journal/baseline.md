@@ -4,9 +4,29 @@ The baseline is commit 9280d5d, tagged `baseline`. It was first verified at scal
 3 ms network, with a steady correction p50 of about 18 ms and p99 of about 50 ms, and a sweep of 4,997,912 rows in 5.82 s.
 
 The figures below are from the 32-vCPU virtual machine of [docs/performance.md](../docs/performance.md), which has the
-commands.
+current commands.
 
-## freight
+## freight, at abd1ff8
+
+Three runs of each commit, alternately, with the same generator and a restart before each. All verified. Latencies are in ms.
+
+| Measure | Baseline | abd1ff8 |
+|---|---|---|
+| Corrections, steady, p50 | 27, 17, 26 | 2.8, 3.2, 3.2 |
+| Corrections, steady, p99 | 103, 124, 141 | 8.6, 10.1, 11.1 |
+| Corrections during the sweep, p99 | 223, 404, 157 | 35, 36, 24 |
+| The same, maximum | 786, 532, 412 | 103, 124, 72 |
+| Corrections in the 5 s after it, p99 | 999, 95, 174 | 20, 34, 18 |
+| Hold writers during the sweep, p99 | 23,069, 9,175, 17,302 | 561, 103, 59 |
+| Sweep, s | 10.6, 6.6, 7.3 | 3.7, 3.4, 3.3 |
+| Busy vCPUs, steady | 23.1, 26.5, 25.8 | 16.2, 16.7, 17.4 |
+| Peak resident memory, GiB | 40.1, 40.5, 44.1 | 37.0, 37.9, 39.0 |
+| Data directories, GiB | 24, 22, 22 | 17, 18, 20 |
+
+The baseline's first run lost 3 vCPUs to steal. Its steady figures are about twice those of the single run below, which followed a load and
+not a restart. The URL of that earlier run also named three ports without a gateway, so 44% of its sessions went to one gateway.
+
+## freight, at 34b4c8c
 
 Scale 1 on nine nodes. One run of each commit, one after the other on the same machine, each after a new load. Both verified.
 Latencies are p50 / p99 / maximum, in ms.
@@ -25,7 +45,7 @@ Latencies are p50 / p99 / maximum, in ms.
 Single runs give no range, so the gains are not established. The baseline's vCPUs also waited longer for the host: for 2.4%
 of their CPU time, against 0.1%. Memory and disk use got worse.
 
-## Microbenchmarks
+## Microbenchmarks, at ab8c4db
 
 Three nodes, JDBC with prepared statements, 1,024 sessions, 2 million rows. Requests per second: the median and the range
 of three runs of 3 s on a warm cluster.

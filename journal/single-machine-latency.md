@@ -1,6 +1,6 @@
 # Correction latency on one machine
 
-All figures are from `freight` at scale 1 on nine nodes and 32 vCPUs. Other jobs used 3 to 10 of those vCPUs, and each change was run once, so the figures show a direction and not a size. `journal/baseline.md` has the runs on an idle machine.
+Up to "Compiler options", figures are from `freight` at scale 1 on nine nodes and 32 vCPUs. Other jobs used 3 to 10 of those vCPUs, and each change was run once, so the figures show a direction and not a size. `journal/baseline.md` has the runs on an idle machine.
 
 ## Roofline
 
@@ -43,9 +43,42 @@ Less inlining costs about 5% in the steady state, and huge pages recover it. Bot
 - **Fewer carrier threads** (3 instead of 8 per node): a median of 5 to 6 ms against 7 ms, in a run that had two other changes. Not adopted without a measurement of its cost at peak throughput.
 - **A cold start** takes 25 to 35 s at full load, during which nine JVMs compile the same code and latency is 50 ms to 1 s. The ahead-of-time cache of JDK 25 was not tried.
 
+## On an idle machine, with probes
+
+Temporary probes timed each stage at f3a59b2, in the first of three runs (the others had CPU steal). Milliseconds, p50 / p99:
+
+| Stage | Floor | Steady | In a sweep |
+|---|---|---|---|
+| Evaluation on the gateway, with its reads | 0.1 | 0.43 / 3.8 | 2.1 / 86 |
+| Commit call, as the gateway sees it | 0.6 | 1.9 / 6.9 | 7.6 / 36 |
+| Of that, on the leader | 0.5 | 1.3 / 5.8 | 4.5 / 23 |
+| Of that, replication of the entry | 0.5 | 0.95 / 4.1 | 2.1 / 9.8 |
+| Of that, write and `fdatasync` | 0.3 | 0.33 / 1.3 | 0.67 / 6.4 |
+| One batch on a worker's apply thread | | 0.10 / 1.5 | 0.87 / 30 |
+| A read that waits for the worker's frontier | | 0.33 / 8.2 | 6.4 / 187 |
+| The whole correction, with the generator | 0.8 | 2.9 / 9.8 | 14 / 53 |
+
+In a sweep the tail came from the workers' frontiers, not from the sequencer. That led to the work in
+[staged-statements.md](staged-statements.md). The age of a write's snapshot also follows the latency of slow reads now
+(`SettlingWindow`, 4 to 96 ms), and a lagging worker no longer makes a session wait for its own last commit. That change is in all
+of these runs, and its gain by itself was not measured.
+
+One wrong guess: in two of six runs, more than 1% of requests spent 36 and 340 ms on the leader while the p99 of replication stayed at
+4.5 and 20 ms, and we suspected reservations of the expiry. But those cannot defer a correction. A few slow entries delay many requests,
+and the stalls coincided with large merges on the shared disk. Merges are now paced, and the final nine runs had no steady correction above 46 ms.
+
+## Why the targets are still missed
+
+- **Steady state is at the target, not below it:** six runs had a p99 of 8.6 to 12.0 ms. The median is 3 ms against a floor of 0.8. A
+  correction still passes about ten queues between the sequencer, JRaft's three threads and the sockets, and the generator's own wake-up has a p99 of 1.5 to 2 ms.
+  A profile of a gateway is flat: no method of ours outside the socket calls has more than 2% of its own.
+- **The load needs half of the machine before a sweep starts.** At 1,600 entries/s, each entry wakes six apply threads, three disk threads and the feed's loops for
+  a few statements. The generator takes 2.3 to 2.6 vCPUs more. A first sweep adds 6,000 hold updates/s, about 3 vCPUs of sorting and 1.3 to 1.9 of scanning.
+  The event loops then wait 2.9 to 3.8 s per second for a processor, against 0.8 in the steady state, and the median doubles.
+- **A hold writer queues behind itself.** At a median of 7 to 8 ms it is busy for most of its 10 ms, so each slow update delays the next ones.
+  Its p99 would need a median of about 5 ms. A slower sweep buys that, and the sweep has 1.3 to 2.3 s to spare; a lower minimum rate than 40 MB/s was not tried.
+
 ## What is left
 
-- The log's `fdatasync` (p99 6 ms on a shared disk) takes most of a 10 ms budget by itself.
-- The seconds after a sweep are worse than the sweep, because the join view is then rebuilt through the same workers.
-- A default-mode pipeline of 50 UPDATEs writes 50 outcome rows and sends its plan 50 times, and the sequencer evaluates all 50 statements again if one conflicts.
-- The gateway could write to a worker's socket from the session's thread, and the sequencer could run on the thread that receives its requests. Each would remove two wake-ups.
+- Run the sequencer on JRaft's append thread, and complete commits on the thread that receives the acknowledgment. Each removes a wake-up.
+- Deliver the feed less often under load. It would save perhaps 2 vCPUs, and delay reads.
