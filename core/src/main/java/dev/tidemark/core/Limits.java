@@ -54,4 +54,13 @@ public final class Limits {
     public static final int MAX_READABLE_WRITE_BYTES = 64 << 20;
 
     private Limits() {}
+
+    /** Throws 54000 if {@code statementCount} exceeds {@link #MAX_TRANSACTION_STATEMENTS}. */
+    public static void checkStatementCount(int statementCount) {
+        if (statementCount > MAX_TRANSACTION_STATEMENTS) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a transaction can have at most " + MAX_TRANSACTION_STATEMENTS + " statements");
+        }
+    }
 }

@@ -81,6 +81,11 @@ public final class LeaderClient {
         return call.result;
     }
 
+    /** Returns the error with which a handler that is not on the leader refuses a {@link #call}. */
+    public static SqlException createNotLeaderError() {
+        return new SqlException(SqlState.CANNOT_CONNECT_NOW, "this node is not the log leader");
+    }
+
     /** Returns the believed leader, or null. */
     public @Nullable NodeAddress findLeader() {
         return leader;

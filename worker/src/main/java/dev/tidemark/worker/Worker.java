@@ -153,8 +153,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         }
         topologyFile.write(newest);
         topology = newest;
-        context.pools().setReplicaCount((int)
-                newest.replicas().stream().filter(ids -> ids.contains(nodeId)).count());
+        context.pools().setReplicaCount(newest.listPartitions(nodeId).size());
         for (int partition = 0; partition < newest.getPartitionCount(); partition++) {
             if (!isAssigned(partition) && !supervisors.containsKey(partition)) {
                 ReplicaSupervisor.deleteData(context.directory(), partition);

@@ -11,6 +11,7 @@ import dev.tidemark.commit.format.ControlRecord.RetentionAdvanced;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.log.LeaderClient;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
@@ -259,7 +260,7 @@ public final class ClusterController {
             tick();
         }
         if (!leading) {
-            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "this node is not the log leader");
+            throw LeaderClient.createNotLeaderError();
         }
         return log.getState();
     }

@@ -13,6 +13,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.log.AppendResult;
+import dev.tidemark.log.LeaderClient;
 import dev.tidemark.log.LogStateMachine;
 import dev.tidemark.log.ReplicatedLog;
 import dev.tidemark.transport.Empty;
@@ -78,7 +79,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         transport.register(SequencerProtocol.GET_CONTENDED_KEYS, _ -> {
             Epoch current = epoch;
             return current == null
-                    ? CompletableFuture.failedFuture(createNotLeaderError())
+                    ? CompletableFuture.failedFuture(LeaderClient.createNotLeaderError())
                     : CompletableFuture.completedFuture(current.sequencer().getContendedKeys());
         });
         thread.start();
@@ -144,7 +145,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     private CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
         if (!isLeading()) {
-            return CompletableFuture.failedFuture(createNotLeaderError());
+            return CompletableFuture.failedFuture(LeaderClient.createNotLeaderError());
         }
         if (request instanceof CommitRequest && unansweredCount.get() >= MAX_UNANSWERED_REQUEST_COUNT) {
             return CompletableFuture.completedFuture(new SequencerResponse.Refused(SqlError.of(
@@ -170,7 +171,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         return replicatedLog.readLastTimestamp().handle((timestamp, failure) -> {
             ClusterState current = state;
             if (failure != null || current.lastTimestamp() < timestamp) {
-                throw createNotLeaderError();
+                throw LeaderClient.createNotLeaderError();
             }
             return new SequencerProtocol.StateResponse(
                     current.lastTimestamp(),
@@ -211,7 +212,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
             }
         }
         epoch = null;
-        sequencer.abandon().forEach(recipient -> recipient.completeExceptionally(createNotLeaderError()));
+        sequencer.abandon().forEach(recipient -> recipient.completeExceptionally(LeaderClient.createNotLeaderError()));
         return sequencer.getLastTimestamp();
     }
 
@@ -252,11 +253,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     private void refuseSubmissions() {
         for (Submission submission = submissions.poll(); submission != null; submission = submissions.poll()) {
-            submission.recipient().completeExceptionally(createNotLeaderError());
+            submission.recipient().completeExceptionally(LeaderClient.createNotLeaderError());
         }
-    }
-
-    private static SqlException createNotLeaderError() {
-        return new SqlException(SqlState.CANNOT_CONNECT_NOW, "this node is not the log leader");
     }
 }

@@ -126,10 +126,6 @@ public final class Execution implements AutoCloseable {
         return Cursors.mapUpdates(input, environment.getCancellation(), mapper);
     }
 
-    long getReservedBytes() {
-        return reservedBytes;
-    }
-
     /** Returns whether the operator that has this execution as its memory account should move its state to disk. */
     boolean shouldSpill() {
         return reservedBytes > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR

@@ -153,11 +153,6 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         return services.openSource(() -> cancellation, this::getCatalog, null);
     }
 
-    /** Returns the stored tables with the columns that they have in {@code catalog}. */
-    public ClusterSource openSource(Catalog catalog, Cancellation cancellation) {
-        return services.openSource(() -> cancellation, () -> catalog, null);
-    }
-
     @Override
     public HistoryHold holdHistory(long timestamp) {
         return new HistoryHold(services.holds(), timestamp);

@@ -122,11 +122,7 @@ final class ClusterTransaction implements Transaction {
         Workspace current = openWorkspace();
         LiveTransaction live = current.getLive();
         int index = bufferedSteps.size();
-        if (index >= Limits.MAX_TRANSACTION_STATEMENTS) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a transaction can have at most " + Limits.MAX_TRANSACTION_STATEMENTS + " statements");
-        }
+        Limits.checkStatementCount(index + 1);
         try {
             if (!current.holds(index, statement)) {
                 discardAfter(current, index);

@@ -66,9 +66,7 @@ public final class ClusterRelations {
                             status == null ? null : status.ageMillis(),
                             report.logReplicas().contains(node.address()),
                             node.address().equals(leader.findLeader()),
-                            report.topology().replicas().stream()
-                                    .filter(nodeIds -> nodeIds.contains(node.id()))
-                                    .count());
+                            (long) report.topology().listPartitions(node.id()).size());
                 })
                 .toList();
     }
@@ -89,13 +87,12 @@ public final class ClusterRelations {
         if (node == null || !node.isLive()) {
             return Row.of("unreachable", null, null);
         }
-        return node.heartbeat().partitions().stream()
-                .filter(status -> status.partition() == partition)
+        return node.heartbeat()
+                .findPartition(partition)
                 .map(status -> Row.of(
                         SystemRelations.formatConstant(status.state()),
                         status.appliedTimestamp(),
                         status.durableTimestamp()))
-                .findFirst()
                 .orElse(Row.of("assigned", null, null));
     }
 

@@ -194,7 +194,7 @@ final class StatementPreparer {
         }
     }
 
-    /** Plans with the cached catalog, and again with the latest before reporting an error that DDL elsewhere may have cured. */
+    /** Plans with the cached catalog, and again with the latest before reporting an error that DDL on another gateway may have resolved. */
     private CompiledStatement planWithFreshCatalog(Function<Catalog, CompiledStatement> planner) {
         Catalog catalog = resources.coordinator().getCatalog();
         try {

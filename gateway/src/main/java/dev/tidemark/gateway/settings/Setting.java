@@ -57,8 +57,8 @@ public enum Setting {
             "synchronous_commit",
             "on",
             SettingParsers.createFixedList("on", "on", "off", "local", "remote_write", "remote_apply")),
-    /** asyncpg turns it off around its type introspection. */
     DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", null),
+    /** asyncpg turns it off around its type introspection. */
     JIT("jit", "off", SettingParsers::parseBoolean),
 
     SERVER_VERSION("server_version", "18.0", null),

@@ -120,7 +120,7 @@ final class OpenTransaction {
             } catch (SqlException | ConnectionClosedException e) {
                 throw e;
             } catch (RuntimeException e) {
-                // A defect may have struck after the request left, so it must not read as a rollback.
+                // The request may already have been sent, so the error must not imply a rollback.
                 throw new SqlException(
                         SqlState.STATEMENT_COMPLETION_UNKNOWN,
                         "the outcome of the commit is unknown after an "

@@ -140,11 +140,7 @@ public final class TransactionMachine {
     }
 
     private void enqueue(StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
-        if (queue.getSize() + runner.getBufferedCount() >= Limits.MAX_TRANSACTION_STATEMENTS) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a transaction can have at most " + Limits.MAX_TRANSACTION_STATEMENTS + " statements");
-        }
+        Limits.checkStatementCount(queue.getSize() + runner.getBufferedCount() + 1);
         queue.add(history.getStatementCount(), kind, parts, inputBytes, receiver);
     }
 

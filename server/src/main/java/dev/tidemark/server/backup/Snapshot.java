@@ -46,7 +46,7 @@ final class Snapshot implements AutoCloseable {
         }
         ClusterState state = client.getState();
         header = new BackupRecord.Header(state.lastTimestamp(), state.catalog(), state.sequences());
-        source = coordinator.openSource(state.catalog(), cancellation);
+        source = coordinator.openSource(cancellation).withCatalog(state.catalog());
         renewals.scheduleWithFixedDelay(
                 () -> client.holdHistory(state.lastTimestamp()), 0, HOLD_RENEWAL_MILLIS, TimeUnit.MILLISECONDS);
     }

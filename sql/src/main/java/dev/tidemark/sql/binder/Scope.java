@@ -113,10 +113,6 @@ final class Scope {
         return new Scope(this, List.of(), table, macroArguments);
     }
 
-    List<Field> getFields() {
-        return fields;
-    }
-
     @Nullable
     List<Expression> getMacroArguments() {
         return macroArguments;

@@ -78,7 +78,7 @@ final class ReadPathSelector {
         OrderMatch order = null;
         if (spec.reduction() instanceof ReadSpec.TopRows top && top.projection() == null) {
             int fixedCount = covers(keyColumns, spec.condition())
-                    ? getColumns(spec.condition()).size()
+                    ? spec.condition().getColumns().size()
                     : 0;
             order = OrderMatch.find(table, keyColumns, fixedCount, top, partitionCount);
         }
@@ -122,17 +122,9 @@ final class ReadPathSelector {
     }
 
     private static boolean covers(List<Integer> keyColumns, KeyCondition condition) {
-        List<Integer> columns = getColumns(condition);
+        List<Integer> columns = condition.getColumns();
         return columns.size() <= keyColumns.size()
                 && keyColumns.subList(0, columns.size()).equals(columns);
-    }
-
-    private static List<Integer> getColumns(KeyCondition condition) {
-        return switch (condition) {
-            case KeyCondition.All _ -> List.of();
-            case KeyCondition.Equal equal -> equal.columns();
-            case KeyCondition.Range range -> range.columns();
-        };
     }
 
     /** Sorts {@code keys}. */
