@@ -71,7 +71,7 @@ and the stalls coincided with large merges on the shared disk. Merges are now pa
 
 - **Steady state is at the target, not below it:** six runs had a p99 of 8.6 to 12.0 ms. The median is 3 ms against a floor of 0.8. A
   correction still passes about ten queues between the sequencer, JRaft's three threads and the sockets, and the generator's own wake-up has a p99 of 1.5 to 2 ms.
-  A profile of a gateway is flat: no method of ours outside the socket calls has more than 2% of its own.
+  A profile of a node under point UPDATEs is flat: no method of ours outside the socket calls has more than 2% of its own.
 - **The load needs half of the machine before a sweep starts.** At 1,600 entries/s, each entry wakes six apply threads, three disk threads and the feed's loops for
   a few statements. The generator takes 2.3 to 2.6 vCPUs more. A first sweep adds 6,000 hold updates/s, about 3 vCPUs of sorting and 1.3 to 1.9 of scanning.
   The event loops then wait 2.9 to 3.8 s per second for a processor, against 0.8 in the steady state, and the median doubles.
