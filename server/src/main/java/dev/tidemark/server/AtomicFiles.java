@@ -1,5 +1,6 @@
 package dev.tidemark.server;
 
+import dev.tidemark.core.FileSync;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -35,8 +36,6 @@ public final class AtomicFiles {
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
+        FileSync.syncPath(directory);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.log.store;
 
+import dev.tidemark.core.Checksums;
 import dev.tidemark.core.FailStop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Positional file I/O that completes short transfers, and the checksummed frame that all log files share. */
@@ -48,12 +48,6 @@ final class FileIo {
         }
     }
 
-    static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
-    }
-
     static ByteBuffer encodeFrame(byte[] body) {
         ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + body.length);
         frame.putInt(0).putInt(FORMAT_VERSION).putInt(body.length).put(body);
@@ -89,8 +83,6 @@ final class FileIo {
     }
 
     private static int computeFrameChecksum(byte[] frame, int bodyLength) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(frame, Integer.BYTES, FRAME_HEADER_BYTES - Integer.BYTES + bodyLength);
-        return (int) checksum.getValue();
+        return Checksums.compute(frame, Integer.BYTES, FRAME_HEADER_BYTES - Integer.BYTES + bodyLength);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.log.store;
 
 import com.google.common.collect.Comparators;
+import dev.tidemark.core.FileSync;
 import dev.tidemark.transport.NodeAddress;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,7 +29,7 @@ public final class ReplicaStore implements Closeable {
      */
     public ReplicaStore(Path directory, NodeAddress address, int segmentBytes) throws IOException {
         Path absoluteDirectory = Files.createDirectories(directory).toRealPath();
-        FileIo.syncDirectory(Objects.requireNonNullElse(absoluteDirectory.getParent(), absoluteDirectory));
+        FileSync.syncPath(Objects.requireNonNullElse(absoluteDirectory.getParent(), absoluteDirectory));
         stateFile = new ReplicaStateFile(directory.resolve("replica.state"), address);
         try {
             quarantine = new Quarantine(directory.resolve("quarantine"), stateFile);

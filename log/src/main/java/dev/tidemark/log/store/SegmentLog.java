@@ -1,6 +1,7 @@
 package dev.tidemark.log.store;
 
 import com.google.common.base.Verify;
+import dev.tidemark.core.FileSync;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -121,7 +122,7 @@ public final class SegmentLog implements Closeable {
                 removed.close();
                 Files.delete(removed.getFile());
             }
-            FileIo.syncDirectory(directory);
+            FileSync.syncPath(directory);
             if (!segmentsByFirstIndex.isEmpty()) {
                 segmentsByFirstIndex.lastEntry().getValue().truncateFrom(lastKeptIndex + 1);
             }

@@ -1,6 +1,7 @@
 package dev.tidemark.log.store;
 
 import com.google.common.io.MoreFiles;
+import dev.tidemark.core.FileSync;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -49,7 +50,7 @@ final class SegmentRecovery {
         if (!valid.isEmpty()) {
             sealLastSegment(valid);
         }
-        FileIo.syncDirectory(directory);
+        FileSync.syncPath(directory);
         return valid;
     }
 

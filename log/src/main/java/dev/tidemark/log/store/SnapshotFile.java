@@ -1,5 +1,6 @@
 package dev.tidemark.log.store;
 
+import dev.tidemark.core.FileSync;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ public final class SnapshotFile {
             FileIo.writeFully(channel.truncate(0), FileIo.encodeFrame(Snapshot.CODEC.encode(next)), 0);
             channel.force(true);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            FileIo.syncDirectory(directory);
+            FileSync.syncPath(directory);
         } catch (IOException failure) {
             throw FileIo.haltOnFailure("write " + file, failure);
         }

@@ -1,6 +1,7 @@
 package dev.tidemark.log.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.core.FileSync;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -96,7 +97,7 @@ final class SpareFiles implements AutoCloseable {
 
     private Path createFile() throws IOException {
         Path file = Files.createFile(directory.resolve(UUID.randomUUID() + SUFFIX));
-        FileIo.syncDirectory(directory);
+        FileSync.syncPath(directory);
         return file;
     }
 

@@ -4,11 +4,11 @@ import com.google.common.base.Verify;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
+import dev.tidemark.core.FileSync;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.worker.store.CorruptDataException;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
-import dev.tidemark.worker.store.RecordFile;
 import dev.tidemark.worker.store.RunDirectory;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.StoredTable;
@@ -54,7 +54,7 @@ public final class PartitionReplica implements AutoCloseable {
      */
     public static PartitionReplica open(int partition, Path path, BackgroundPools pools) throws IOException {
         Files.createDirectories(path);
-        RecordFile.syncPath(Objects.requireNonNull(path.getParent()));
+        FileSync.syncPath(Objects.requireNonNull(path.getParent()));
         Manifest manifest = Objects.requireNonNullElse(Manifest.getFile(path).read(), Manifest.createEmpty(partition));
         if (manifest.partition() != partition) {
             throw new CorruptDataException(path, "it holds partition " + manifest.partition());

@@ -2,7 +2,7 @@ package dev.tidemark.worker.replication;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.tidemark.worker.store.RecordFile;
+import dev.tidemark.core.FileSync;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +22,6 @@ final class Directories {
     static void replaceDirectory(Path source, Path target) throws IOException {
         deleteRecursively(target);
         Files.move(source, target);
-        RecordFile.syncPath(Objects.requireNonNull(target.getParent()));
+        FileSync.syncPath(Objects.requireNonNull(target.getParent()));
     }
 }

@@ -1,16 +1,16 @@
 package dev.tidemark.worker.store;
 
 import com.google.common.base.Verify;
+import dev.tidemark.core.Checksums;
+import dev.tidemark.core.FileSync;
 import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,17 +45,10 @@ public record RecordFile<T>(Path path, Codec<T> codec) {
         writer.writeFixedInt(Checksums.compute(writer.getArray(), 0, writer.getLength()));
         Path temporaryFile = path.resolveSibling(path.getFileName() + ".tmp");
         Files.write(temporaryFile, writer.toByteArray());
-        syncPath(temporaryFile);
+        FileSync.syncPath(temporaryFile);
         Path directory = Objects.requireNonNull(path.getParent());
-        syncPath(directory);
+        FileSync.syncPath(directory);
         Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
-        syncPath(directory);
-    }
-
-    /** Makes the contents of a file, or the entries of a directory, durable. */
-    public static void syncPath(Path fileOrDirectory) throws IOException {
-        try (FileChannel channel = FileChannel.open(fileOrDirectory, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
+        FileSync.syncPath(directory);
     }
 }

@@ -2,6 +2,8 @@ package dev.tidemark.worker.store;
 
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Checksums;
+import dev.tidemark.core.FileSync;
 import dev.tidemark.core.codec.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -121,7 +123,7 @@ public final class Run {
     public void sync() throws IOException {
         if (!synced) {
             contents.writeBack(file);
-            RecordFile.syncPath(file);
+            FileSync.syncPath(file);
             synced = true;
         }
     }

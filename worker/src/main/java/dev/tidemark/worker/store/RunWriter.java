@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Checksums;
 import dev.tidemark.core.codec.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
