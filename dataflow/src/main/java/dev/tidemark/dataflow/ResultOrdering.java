@@ -13,7 +13,7 @@ public final class ResultOrdering {
     private ResultOrdering() {}
 
     /** Sorts {@code rows} when the first batch is requested, spilling if they are many, and cuts them to the output width. */
-    public static UpdateCursor finish(UpdateCursor rows, StatementPlan.Query query) {
+    public static UpdateCursor sortAndProject(UpdateCursor rows, StatementPlan.Query query) {
         UpdateCursor sorted =
                 query.order().isEmpty() ? rows : new ExternalSort(query.order(), DataflowLimits.DEFAULT).sort(rows);
         int width = query.outputWidth();

@@ -110,7 +110,7 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
-    public Transaction begin(TransactionOptions options) {
+    public Transaction beginTransaction(TransactionOptions options) {
         return new FakeTransaction(options);
     }
 
@@ -197,7 +197,7 @@ final class FakeCoordinator implements Coordinator {
         }
 
         @Override
-        public UpdateCursor query(Statement statement, Cancellation cancellation) {
+        public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
             ExecutablePlan plan = statement.planner().apply(refreshCatalog(cancellation));
             if (!plan.readsTables()) {
                 return querySystemRelations(plan, statement, cancellation);
@@ -212,14 +212,15 @@ final class FakeCoordinator implements Coordinator {
                     NO_TABLES, statement.context(), cancellation, options.systemRelations(), _ -> 0);
             try (Dataflow dataflow = plan.getDataflow().start(environment, DataflowPlan.Mode.ONE_SHOT)) {
                 List<Update> rows = new ArrayList<>();
-                ResultOrdering.finish(dataflow.hydrate(0), (StatementPlan.Query) plan.getPlan())
+                ResultOrdering.sortAndProject(dataflow.hydrate(0), (StatementPlan.Query) plan.getPlan())
                         .drain(rows::add);
                 return UpdateCursor.of(rows);
             }
         }
 
         @Override
-        public StatementResult buffer(Statement statement, TransactionId.Request requestId, Cancellation cancellation) {
+        public StatementResult bufferWrite(
+                Statement statement, TransactionId.Request requestId, Cancellation cancellation) {
             bufferCount.incrementAndGet();
             evaluated.add(evaluateStatement(statement, null, cancellation));
             return evaluated.getLast().result();
@@ -302,7 +303,7 @@ final class FakeCoordinator implements Coordinator {
         }
 
         @Override
-        public void prefetch(List<Statement> statements, Cancellation cancellation) {}
+        public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {}
 
         @Override
         public void endBufferedTransaction(TransactionId id) {

@@ -25,7 +25,7 @@ final class ChangeResolver {
      * @param hasCorrections whether catching up has retracted some of the updates
      * @throws SqlException 23505 if two inserted rows have the same key
      */
-    static List<TableChanges> resolve(List<TableUpdate> updates, boolean hasCorrections, Catalog catalog) {
+    static List<TableChanges> resolveChanges(List<TableUpdate> updates, boolean hasCorrections, Catalog catalog) {
         if (!hasCorrections && isSingleReplacement(updates)) {
             TableUpdate retraction = updates.getFirst();
             RowChange change = new RowChange(
@@ -41,7 +41,7 @@ final class ChangeResolver {
         List<TableChanges> result = new ArrayList<>(updatesByTable.size());
         updatesByTable.forEach((tableId, tableUpdates) -> {
             TableDefinition table = catalog.getTable(tableId);
-            List<TableUpdate> netUpdates = hasCorrections ? consolidate(tableUpdates) : tableUpdates;
+            List<TableUpdate> netUpdates = hasCorrections ? consolidateUpdates(tableUpdates) : tableUpdates;
             boolean additive = table.kind() == TableKind.ACCUMULATION;
             result.add(new TableChanges(
                     tableId, additive, additive ? listAdditions(netUpdates) : pairByKey(table, netUpdates)));
@@ -63,7 +63,7 @@ final class ChangeResolver {
                 && !first.row().equals(second.row());
     }
 
-    private static List<TableUpdate> consolidate(List<TableUpdate> updates) {
+    private static List<TableUpdate> consolidateUpdates(List<TableUpdate> updates) {
         Map<Row, TableUpdate> updatesByRow = new LinkedHashMap<>();
         for (TableUpdate update : updates) {
             updatesByRow.merge(

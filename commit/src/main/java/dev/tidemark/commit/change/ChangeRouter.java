@@ -38,7 +38,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     }
 
     /** Counts again after statements were reset or removed. */
-    void recount() {
+    void recountUpdates() {
         requestBudget = host.getLimits().createBudget();
         forEachUpdate(statements, update -> requestBudget.add(update.row()));
     }
@@ -49,12 +49,12 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         }
         if (!staged) {
             staged = true;
-            forEachUpdate(statements, host::stage);
+            forEachUpdate(statements, host::stageUpdate);
         }
     }
 
     /** Cancels the staged updates of {@code removed}. */
-    void retract(List<LiveStatement> removed) {
+    void retractStatements(List<LiveStatement> removed) {
         if (!staged) {
             return;
         }
@@ -67,7 +67,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         }
         forEachUpdate(
                 removed,
-                update -> host.stage(new TableUpdate(
+                update -> host.stageUpdate(new TableUpdate(
                         update.tableId(), update.key(), update.row(), -update.diff(), update.isNewKey())));
     }
 
@@ -83,7 +83,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
             countRow(update.row());
             return;
         }
-        host.stage(update);
+        host.stageUpdate(update);
         if (statement.getUpdates() != null) {
             retentionBudget.add(update.row());
             if (retentionBudget.isExceeded() || (complete && statement == statements.getLast())) {

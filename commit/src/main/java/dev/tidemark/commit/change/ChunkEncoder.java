@@ -77,7 +77,7 @@ public final class ChunkEncoder {
                 && newRow.getEncoded().length > Limits.MAX_ROW_BYTES) {
             return false;
         }
-        WriteExpansion.expand(write.target(), output, 1, this::addUpdate);
+        WriteExpansion.expandRow(write.target(), output, 1, this::addUpdate);
         rowCount++;
         Row returningRow = WriteExpansion.findReturningRow(output);
         if (returningRow != null) {

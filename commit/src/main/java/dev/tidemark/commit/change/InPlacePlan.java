@@ -58,7 +58,7 @@ public final class InPlacePlan {
      *
      * @throws SqlException if the statement fails on {@code row}
      */
-    public @Nullable Row evaluate(Row row, StatementContext context) {
+    public @Nullable Row evaluateRow(Row row, StatementContext context) {
         return (Row) evaluator.evaluate(row, context);
     }
 

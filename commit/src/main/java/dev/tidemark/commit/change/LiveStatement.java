@@ -200,7 +200,7 @@ public final class LiveStatement implements AutoCloseable {
         }
     }
 
-    void advance(long timestamp, ChangeListener listener) {
+    void advanceTimestamp(long timestamp, ChangeListener listener) {
         if (dataflow != null) {
             dataflow.advance(timestamp).drain(update -> {
                 hasCorrections = true;
@@ -230,13 +230,13 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Returns the error that the change set holds at the current timestamp, not counting collisions with other rows. */
     @Nullable
-    SqlError resolve(Catalog catalog) {
+    SqlError resolveChanges(Catalog catalog) {
         SqlError error = dataflow == null ? fixedError : dataflow.getErrors().findFirst();
         if (error != null || changes != null || updates == null) {
             return error;
         }
         try {
-            changes = ChangeResolver.resolve(updates, hasCorrections, catalog);
+            changes = ChangeResolver.resolveChanges(updates, hasCorrections, catalog);
             return null;
         } catch (SqlException e) {
             fixedError = readsTables() ? null : e.getError();
@@ -244,7 +244,7 @@ public final class LiveStatement implements AutoCloseable {
         }
     }
 
-    /** Returns the changes as of the last successful {@link #resolve}, or none if they are only in the stage. */
+    /** Returns the changes as of the last successful {@link #resolveChanges}, or none if they are only in the stage. */
     List<TableChanges> getChanges() {
         return changes == null ? List.of() : changes;
     }
@@ -270,7 +270,7 @@ public final class LiveStatement implements AutoCloseable {
             listener.countResultRow(resultRow);
         }
         if (table != null) {
-            WriteExpansion.expand(table, update.row(), update.diff(), tableUpdate -> {
+            WriteExpansion.expandRow(table, update.row(), update.diff(), tableUpdate -> {
                 insertsKeys |= tableUpdate.isNewKey();
                 if (updates != null) {
                     updates.add(tableUpdate);

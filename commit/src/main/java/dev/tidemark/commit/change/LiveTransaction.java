@@ -73,7 +73,7 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     /** Reads, in one round, what the statements that are not evaluated yet will certainly read. */
-    public void prefetch() {
+    public void prefetchReads() {
         List<ReadSpec> reads = new ArrayList<>();
         for (LiveStatement statement : statements.subList(succeededCount, statements.size())) {
             if (router.isStaged()) {
@@ -86,15 +86,15 @@ public final class LiveTransaction implements AutoCloseable {
                 continue;
             }
             hydrateIfNecessary(statement);
-            if (!router.isStaged() && statement.resolve(catalog) == null) {
+            if (!router.isStaged() && statement.resolveChanges(catalog) == null) {
                 statement.getChanges().forEach(changes -> addProbe(changes, reads));
             }
         }
-        source.prefetch(reads);
+        source.prefetchReads(reads);
     }
 
     /** Evaluates the remaining statements, up to the first that fails. */
-    public void evaluate() {
+    public void evaluateStatements() {
         evaluateUpTo(statements.size());
     }
 
@@ -110,8 +110,8 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     /** Moves to {@code newTimestamp}, and returns the number of updates that the working set took. */
-    public long advance(long newTimestamp) {
-        long updateCount = source.advance(newTimestamp);
+    public long advanceTimestamp(long newTimestamp) {
+        long updateCount = source.advanceTimestamp(newTimestamp);
         timestamp = newTimestamp;
         if (!isSmall()) {
             advanceDataflows();
@@ -142,19 +142,19 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     /** Removes all but the first {@code statementCount} statements. */
-    public void truncate(int statementCount) {
+    public void truncateStatements(int statementCount) {
         List<LiveStatement> removed = statements.subList(statementCount, statements.size());
-        router.retract(removed);
+        router.retractStatements(removed);
         removed.forEach(LiveStatement::close);
         removed.clear();
-        router.recount();
+        router.recountUpdates();
         restartPass();
     }
 
     /** Returns {@code committed} as the next statement would see it. */
     public DataSource overlayChanges(DataSource committed) {
         Overlay copy = new Overlay();
-        statements.subList(0, succeededCount).forEach(statement -> copy.apply(statement.getChanges()));
+        statements.subList(0, succeededCount).forEach(statement -> copy.applyChanges(statement.getChanges()));
         return new OverlaySource(committed, catalog, timestamp, copy, copy, Set.copyOf(unreadableTableIds));
     }
 
@@ -232,7 +232,7 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     private void finishStatement(LiveStatement statement) {
-        error = statement.resolve(catalog);
+        error = statement.resolveChanges(catalog);
         ExecutablePlan plan = statement.getPlan();
         TableDefinition table = plan == null ? null : plan.getTargetTable();
         // The overlay lacks changes of an unreadable table, so only the workers can check its keys, in the stage.
@@ -248,7 +248,7 @@ public final class LiveTransaction implements AutoCloseable {
         if (statement.getUpdates() == null && table != null) {
             unreadableTableIds.add(table.id());
         }
-        overlay.apply(statement.getChanges());
+        overlay.applyChanges(statement.getChanges());
         succeededCount++;
     }
 
@@ -271,7 +271,7 @@ public final class LiveTransaction implements AutoCloseable {
         // Workers check the keys of a stage, but only of its sum. A later statement must not see a duplicate, or delete
         // it.
         boolean needsProbe = !newKeys.isEmpty() && (!router.isStaged() || succeededCount < lastReaderIndex);
-        List<Update> existingRows = needsProbe ? source.probe(table, newKeys) : List.of();
+        List<Update> existingRows = needsProbe ? source.probeKeys(table, newKeys) : List.of();
         return existingRows.isEmpty()
                 ? null
                 : WriteExpansion.createUniqueViolation(
@@ -301,7 +301,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     private void resetReaders() {
         statements.stream().filter(LiveStatement::readsTables).forEach(LiveStatement::reset);
-        router.recount();
+        router.recountUpdates();
         restartPass();
     }
 
@@ -325,9 +325,9 @@ public final class LiveTransaction implements AutoCloseable {
             LiveStatement statement = statements.get(succeededCount);
             List<TableChanges> previousChanges = statement.getChanges();
             statement.setSource(createSource(source, previousOverlay));
-            statement.advance(timestamp, router);
+            statement.advanceTimestamp(timestamp, router);
             finishStatement(statement);
-            previousOverlay.apply(previousChanges);
+            previousOverlay.applyChanges(previousChanges);
         }
     }
 

@@ -21,23 +21,23 @@ public final class Overlay {
     private final List<TableChanges> additiveChanges = new ArrayList<>(0);
 
     /** Returns the net changes of {@code tables}, which apply in order. */
-    public static List<TableChanges> merge(List<TableChanges> tables) {
+    public static List<TableChanges> mergeChanges(List<TableChanges> tables) {
         Overlay overlay = new Overlay();
-        overlay.apply(tables);
+        overlay.applyChanges(tables);
         List<TableChanges> result = new ArrayList<>(overlay.additiveChanges);
         overlay.changesByTable.forEach(
                 (tableId, changes) -> result.add(new TableChanges(tableId, false, new ArrayList<>(changes.values()))));
         return result;
     }
 
-    void apply(List<TableChanges> tables) {
+    void applyChanges(List<TableChanges> tables) {
         for (TableChanges table : tables) {
             if (table.additive()) {
                 additiveChanges.add(table);
                 continue;
             }
             Map<Bytes, RowChange> changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new LinkedHashMap<>());
-            table.changes().forEach(change -> changes.merge(change.key(), change, Overlay::compose));
+            table.changes().forEach(change -> changes.merge(change.key(), change, Overlay::composeChanges));
         }
     }
 
@@ -46,7 +46,7 @@ public final class Overlay {
     }
 
     /** Returns the retractions and insertions that this overlay makes among the rows that {@code spec} selects. */
-    List<Update> select(ReadSpec spec, TableDefinition table) {
+    List<Update> selectUpdates(ReadSpec spec, TableDefinition table) {
         Map<Bytes, RowChange> changes = getChanges(spec.tableId());
         List<Update> updates = new ArrayList<>();
         if (changes.isEmpty()) {
@@ -67,7 +67,7 @@ public final class Overlay {
         return updates;
     }
 
-    private static @Nullable RowChange compose(RowChange earlier, RowChange later) {
+    private static @Nullable RowChange composeChanges(RowChange earlier, RowChange later) {
         return Objects.equals(earlier.oldRow(), later.newRow())
                 ? null
                 : new RowChange(later.key(), earlier.oldRow(), later.newRow());

@@ -35,7 +35,7 @@ record OverlaySource(
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
         TableDefinition table = getReadableTable(spec);
-        List<Update> ownUpdates = (timestamp == currentTimestamp ? current : previous).select(spec, table);
+        List<Update> ownUpdates = (timestamp == currentTimestamp ? current : previous).selectUpdates(spec, table);
         if (ownUpdates.isEmpty()) {
             return committed.read(spec, timestamp);
         }
@@ -58,8 +58,8 @@ record OverlaySource(
     @Override
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
         TableDefinition table = getReadableTable(spec);
-        List<Update> ownUpdates = current.select(spec, table);
-        previous.select(spec, table).forEach(update -> ownUpdates.add(new Update(update.row(), -update.diff())));
+        List<Update> ownUpdates = current.selectUpdates(spec, table);
+        previous.selectUpdates(spec, table).forEach(update -> ownUpdates.add(new Update(update.row(), -update.diff())));
         UpdateCursor changes = committed.readChanges(spec, afterTimestamp, timestamp);
         return ownUpdates.isEmpty()
                 ? changes

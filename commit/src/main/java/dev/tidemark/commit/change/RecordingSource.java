@@ -55,14 +55,14 @@ final class RecordingSource implements DataSource {
     }
 
     /** Moves the working set to {@code timestamp} and returns the number of updates that it took. */
-    long advance(long timestamp) {
-        long updateCount = workingSet.advance(remote, currentTimestamp, timestamp);
+    long advanceTimestamp(long timestamp) {
+        long updateCount = workingSet.advanceTimestamp(remote, currentTimestamp, timestamp);
         currentTimestamp = timestamp;
         return updateCount;
     }
 
     /** Reads whatever of {@code specs} is missing, all at once. It gives up on a read that does not fit the budget. */
-    void prefetch(List<ReadSpec> specs) {
+    void prefetchReads(List<ReadSpec> specs) {
         Map<ReadSpec, Set<Bytes>> keysByShape = new LinkedHashMap<>();
         List<Update> knownRows = new ArrayList<>();
         for (ReadSpec spec : specs) {
@@ -84,7 +84,7 @@ final class RecordingSource implements DataSource {
     }
 
     /** Returns the rows of {@code table} that have one of {@code keys}, and carries them whatever the budget. */
-    List<Update> probe(TableDefinition table, Set<Bytes> keys) {
+    List<Update> probeKeys(TableDefinition table, Set<Bytes> keys) {
         List<Update> rows = new ArrayList<>();
         ReadSpec missing =
                 workingSet.lookUp(ReadSpec.of(table.id(), new KeyCondition.Equal(table.primaryKey(), keys)), rows);
@@ -159,7 +159,7 @@ final class RecordingSource implements DataSource {
             }
             List<Update> batch = cursor.next();
             if (fetchedRows != null) {
-                carry(fetchedRows, batch);
+                carryRows(fetchedRows, batch);
             }
             return batch;
         }
@@ -172,7 +172,7 @@ final class RecordingSource implements DataSource {
             }
         }
 
-        private void carry(List<Update> rows, @Nullable List<Update> batch) {
+        private void carryRows(List<Update> rows, @Nullable List<Update> batch) {
             if (batch != null) {
                 rows.addAll(batch);
                 batch.forEach(update -> fetchedBytes += update.row().getEncoded().length);

@@ -22,7 +22,7 @@ public interface TransactionHost {
     }
 
     /** Appends {@code update} to the transaction's stage. */
-    void stage(TableUpdate update);
+    void stageUpdate(TableUpdate update);
 
     /**
      * Lets workers evaluate {@code write} on further pages of its scan, until {@link #endDelegation}. The host stages their

@@ -15,13 +15,13 @@ import dev.tidemark.sql.catalog.TableKind;
 public record ValidatedSource(DataSource source, Catalog catalog, ReadSet reads) implements DataSource {
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
-        record(spec);
+        recordRead(spec);
         return source.read(spec, timestamp);
     }
 
     @Override
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        record(spec);
+        recordRead(spec);
         return source.readChanges(spec, afterTimestamp, timestamp);
     }
 
@@ -30,7 +30,7 @@ public record ValidatedSource(DataSource source, Catalog catalog, ReadSet reads)
         return source.servesCommittedHistory();
     }
 
-    private void record(ReadSpec spec) {
+    private void recordRead(ReadSpec spec) {
         if (catalog.getTable(spec.tableId()).kind() == TableKind.BASE) {
             reads.add(spec);
         }

@@ -97,7 +97,7 @@ public final class WorkingSet {
     }
 
     /** Applies the changes in {@code (afterTimestamp, timestamp]} and returns how many there were. */
-    long advance(DataSource source, long afterTimestamp, long timestamp) {
+    long advanceTimestamp(DataSource source, long afterTimestamp, long timestamp) {
         Map<Group, UpdateCursor> cursors = new LinkedHashMap<>();
         long updateCount = 0;
         try {
@@ -107,7 +107,7 @@ public final class WorkingSet {
                 }
             }
             for (Map.Entry<Group, UpdateCursor> entry : cursors.entrySet()) {
-                updateCount += entry.getKey().apply(entry.getValue());
+                updateCount += entry.getKey().applyUpdates(entry.getValue());
             }
         } finally {
             cursors.values().forEach(UpdateCursor::close);
@@ -117,7 +117,7 @@ public final class WorkingSet {
 
     /** Applies {@code changes} to the result of {@code spec}, which has been added. */
     public void applyChanges(ReadSpec spec, List<Update> changes) {
-        Objects.requireNonNull(groups.get(removeKeys(spec))).apply(UpdateCursor.of(changes));
+        Objects.requireNonNull(groups.get(removeKeys(spec))).applyUpdates(UpdateCursor.of(changes));
     }
 
     /** Forgets the hints, so that the next evaluation reads current ones. */
@@ -189,16 +189,16 @@ public final class WorkingSet {
             return result;
         }
 
-        int apply(UpdateCursor cursor) {
+        int applyUpdates(UpdateCursor cursor) {
             List<Update> changes = new ArrayList<>();
             cursor.drain(changes::add);
             if (!changes.isEmpty()) {
-                splitByKey(changes).forEach((key, keyChanges) -> rowsByKey.merge(key, keyChanges, this::combine));
+                splitByKey(changes).forEach((key, keyChanges) -> rowsByKey.merge(key, keyChanges, this::mergeChanges));
             }
             return changes.size();
         }
 
-        private List<Update> combine(List<Update> rows, List<Update> changes) {
+        private List<Update> mergeChanges(List<Update> rows, List<Update> changes) {
             List<Update> all = new ArrayList<>(rows);
             all.addAll(changes);
             if (shape.reduction() instanceof ReadSpec.Accumulate accumulate) {

@@ -22,7 +22,7 @@ public final class WriteExpansion {
     private WriteExpansion() {}
 
     /** Passes the updates of the row {@code output} of a {@link StatementPlan.Write} to {@code consumer}. */
-    public static void expand(TableDefinition table, Row output, long diff, Consumer<TableUpdate> consumer) {
+    public static void expandRow(TableDefinition table, Row output, long diff, Consumer<TableUpdate> consumer) {
         Row oldRow = (Row) output.get(StatementPlan.Write.OLD_ROW);
         Row newRow = (Row) output.get(StatementPlan.Write.NEW_ROW);
         Bytes oldKey = oldRow == null ? null : table.encodePrimaryKey(oldRow);

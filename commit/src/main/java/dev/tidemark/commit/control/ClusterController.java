@@ -201,7 +201,7 @@ public final class ClusterController {
         if (!nodes.equals(current.nodes()) || !replicas.equals(current.replicas())) {
             Topology next = new Topology(current.version() + 1, nodes, replicas);
             LOGGER.info("proposing {}", next);
-            topologyChange = log.propose(new ControlRecord.TopologyChanged(next));
+            topologyChange = log.proposeRecord(new ControlRecord.TopologyChanged(next));
         }
     }
 
@@ -223,7 +223,7 @@ public final class ClusterController {
             long heardMillis = gatewayMillisByInstance.computeIfAbsent(stage.gatewayInstance(), instance -> nowMillis);
             if (nowMillis - heardMillis >= GATEWAY_TIMEOUT_MILLIS) {
                 LOGGER.info("dropping stage {} because its gateway sends no heartbeats", stageId);
-                log.propose(new ControlRecord.StageDropped(stageId));
+                log.proposeRecord(new ControlRecord.StageDropped(stageId));
             }
         });
         gatewayMillisByInstance.keySet().retainAll(owners);
@@ -243,7 +243,7 @@ public final class ClusterController {
         RetentionAdvanced current = new RetentionAdvanced(state.since(), state.outcomesSince());
         RetentionAdvanced next = retention.computeNext(current, nowMillis, oldestReadTimestamp);
         if (!awaitsReaders && !next.equals(current)) {
-            log.propose(next);
+            log.proposeRecord(next);
         }
     }
 

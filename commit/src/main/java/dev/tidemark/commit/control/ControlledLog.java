@@ -16,7 +16,7 @@ public interface ControlledLog {
     ClusterState getState();
 
     /** The future completes when {@link #getState} reflects {@code record}, or when the proposal has failed. */
-    CompletableFuture<?> propose(ControlRecord record);
+    CompletableFuture<?> proposeRecord(ControlRecord record);
 
     List<NodeAddress> getReplicas();
 

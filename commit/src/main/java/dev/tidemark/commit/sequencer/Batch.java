@@ -12,7 +12,7 @@ public record Batch(LogEntry entry, List<Reply> replies) {
     public record Reply(CompletableFuture<SequencerResponse> recipient, SequencerResponse response) {}
 
     /** Answers every request, after the compare-and-append of the entry has ended with {@code result}. */
-    public void complete(AppendResult result) {
+    public void completeRequests(AppendResult result) {
         boolean isCommitted = result instanceof AppendResult.Committed;
         replies.forEach(reply ->
                 reply.recipient().complete(isCommitted ? reply.response() : new SequencerResponse.Indeterminate()));

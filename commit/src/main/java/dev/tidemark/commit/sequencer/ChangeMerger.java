@@ -44,7 +44,7 @@ final class ChangeMerger {
             }
         }
         if (!repeatedChanges.isEmpty()) {
-            Bytes netChanges = ChangeCursor.encode(Overlay.merge(repeatedChanges));
+            Bytes netChanges = ChangeCursor.encode(Overlay.mergeChanges(repeatedChanges));
             concatenation.writeRaw(netChanges.getArray(), 0, netChanges.getLength());
         }
         return new ChangeCursor(concatenation.getArray(), concatenation.getLength());

@@ -55,7 +55,7 @@ final class ColumnIndex {
      *
      * @throws TooLargeException if that takes more than {@code maxAddedCount} new changes, or they do not fit
      */
-    void extend(long minSequence, long newestSequence, int maxAddedCount) {
+    void indexChanges(long minSequence, long newestSequence, int maxAddedCount) {
         boolean continues = firstSequence <= minSequence && minSequence <= lastSequence + 1;
         LongArrayList added =
                 ring.listTableChanges(continues ? lastSequence + 1 : minSequence, newestSequence, maxAddedCount);

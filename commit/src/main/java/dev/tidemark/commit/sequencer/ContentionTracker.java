@@ -32,7 +32,7 @@ final class ContentionTracker {
             return;
         }
         if (counters.size() >= MAX_KEY_COUNT) {
-            decay();
+            halveCounts();
         }
         @Nullable Object[] values = new Object[table.primaryKey().size()];
         Arrays.setAll(values, index -> row.get(table.primaryKey().get(index)));
@@ -40,7 +40,7 @@ final class ContentionTracker {
     }
 
     /** Halves every count, so that old conflicts fade. */
-    void decay() {
+    void halveCounts() {
         counters.values().removeIf(counter -> counter.count().updateAndGet(value -> value / 2) == 0);
     }
 

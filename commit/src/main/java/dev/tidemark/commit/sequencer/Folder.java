@@ -87,7 +87,7 @@ final class Folder {
 
     /** Returns the result at {@code timestamp}, which is past the end of the tail, or null for a mismatch. */
     @Nullable
-    Result fold(CommitRequest request, ClusterState state, long timestamp) {
+    Result foldRequest(CommitRequest request, ClusterState state, long timestamp) {
         Catalog catalog = state.catalog();
         try {
             if (hasConflict(request.reads().validated(), request, catalog)) {
@@ -98,7 +98,7 @@ final class Folder {
             }
             return switch (request.reads().folding()) {
                 case BY_ROW -> foldByRow(request, catalog, timestamp);
-                case REEVALUATE -> reevaluate(request, catalog, timestamp);
+                case REEVALUATE -> reevaluateRequest(request, catalog, timestamp);
                 case LINEAR -> foldLinear(request, state, timestamp);
                 case NONE -> null;
             };
@@ -124,7 +124,7 @@ final class Folder {
     private boolean hasConflict(List<ReadSpec> specs, CommitRequest request, Catalog catalog) {
         for (ReadSpec spec : specs) {
             TableDefinition table = catalog.getTable(spec.tableId());
-            List<Update> updates = tail.select(spec, table, request.readTimestamp(), getDecodingLimit(request));
+            List<Update> updates = tail.selectUpdates(spec, table, request.readTimestamp(), getDecodingLimit(request));
             if (!updates.isEmpty()) {
                 recordConflict(table, updates);
                 return true;
@@ -147,11 +147,11 @@ final class Folder {
     }
 
     private @Nullable Result foldByRow(CommitRequest request, Catalog catalog, long timestamp) {
-        Result result = new RowFolder(tail, plans, contention, request, catalog, getDecodingLimit(request)).fold();
-        return result != null ? result : reevaluate(request, catalog, timestamp);
+        Result result = new RowFolder(tail, plans, contention, request, catalog, getDecodingLimit(request)).foldRows();
+        return result != null ? result : reevaluateRequest(request, catalog, timestamp);
     }
 
-    private @Nullable Result reevaluate(CommitRequest request, Catalog catalog, long timestamp) {
+    private @Nullable Result reevaluateRequest(CommitRequest request, Catalog catalog, long timestamp) {
         List<CarriedRead> reads = request.reads().carried().decode();
         Map<ReadSpec, List<Update>> changesByRead = new IdentityHashMap<>(reads.size());
         long updateCount = 0;
@@ -160,7 +160,7 @@ final class Folder {
             TableDefinition table = catalog.getTable(spec.tableId());
             List<Update> updates = WorkingSet.isHint(spec)
                     ? List.of()
-                    : tail.select(spec, table, request.readTimestamp(), getDecodingLimit(request));
+                    : tail.selectUpdates(spec, table, request.readTimestamp(), getDecodingLimit(request));
             if (updateCount == 0 && !updates.isEmpty()) {
                 recordConflict(table, updates);
             }
@@ -175,7 +175,7 @@ final class Folder {
         TailHost host = new TailHost(tail, catalog, getDecodingLimit(request));
         try (LiveTransaction transaction = new LiveTransaction(host, catalog, timestamp, workingSet, true)) {
             request.statements().forEach(statement -> transaction.add(createStatement(statement, request, catalog)));
-            transaction.evaluate();
+            transaction.evaluateStatements();
             List<EncodedEffect> effects = new ArrayList<>(transaction.getSucceededCount());
             transaction
                     .getStatements()
@@ -221,7 +221,7 @@ final class Folder {
         List<TableUpdate> updates = new ArrayList<>();
         for (Update output : outputs) {
             rowCount += output.diff();
-            WriteExpansion.expand(
+            WriteExpansion.expandRow(
                     Objects.requireNonNull(plan.getTargetTable()), output.row(), output.diff(), updates::add);
             Row returningRow = WriteExpansion.findReturningRow(output.row());
             if (returningRow != null) {

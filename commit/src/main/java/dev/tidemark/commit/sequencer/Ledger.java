@@ -123,7 +123,7 @@ final class Ledger {
     }
 
     /** Sends {@code response} when everything appended so far has committed. */
-    void reply(CompletableFuture<SequencerResponse> recipient, SequencerResponse response) {
+    void sendAfterCommit(CompletableFuture<SequencerResponse> recipient, SequencerResponse response) {
         builder.addReply(recipient, response);
         if (mustEndEntry || builder.getSectionBytes() >= TARGET_ENTRY_BYTES) {
             finishedBatches.add(builder.build());
@@ -145,7 +145,7 @@ final class Ledger {
     }
 
     private void appendChanges(long timestamp, ChangeCursor changes) {
-        tail.append(timestamp, changes);
+        tail.appendChanges(timestamp, changes);
         builder.addChanges(timestamp, changes, getPartitionCount());
     }
 
@@ -165,7 +165,7 @@ final class Ledger {
         appendChunks(stage.stageId(), corrections);
         appendControl(new ControlRecord.StageCommitted(stage.stageId()));
         stage.keyBounds().forEach((tableId, bounds) -> tail.invalidateKeys(tableId, getLastTimestamp(), bounds));
-        corrections.forEach(chunk -> tail.invalidate(chunk.tableId(), getLastTimestamp()));
+        corrections.forEach(chunk -> tail.invalidateTable(chunk.tableId(), getLastTimestamp()));
     }
 
     private static boolean isReached(TransactionEnd transaction, Folder.Result result) {

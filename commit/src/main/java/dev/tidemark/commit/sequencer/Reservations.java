@@ -49,7 +49,7 @@ final class Reservations {
     }
 
     /** Returns whether a reservation of another transaction covers one of {@code effects} or a table of the request's stage. */
-    boolean defers(CommitRequest request, List<Effect> effects) {
+    boolean shouldDefer(CommitRequest request, List<Effect> effects) {
         Reservation own = request.reservation() == null
                 ? null
                 : active.get(request.reservation().ownerId());
@@ -81,7 +81,7 @@ final class Reservations {
     }
 
     /** Ends the reservation of {@code request}, and returns whether it had one. */
-    boolean release(CommitRequest request, long nowMicros) {
+    boolean releaseReservation(CommitRequest request, long nowMicros) {
         Reservation reservation = request.reservation() == null
                 ? null
                 : active.remove(request.reservation().ownerId());
@@ -92,7 +92,7 @@ final class Reservations {
     }
 
     /** Ends the reservations that have timed out, and returns whether there were any. */
-    boolean expire(long nowMicros) {
+    boolean expireReservations(long nowMicros) {
         List<Reservation> expired = active.values().stream()
                 .filter(reservation -> reservation.expiryMicros <= nowMicros)
                 .toList();

@@ -77,7 +77,7 @@ final class RowFolder {
     }
 
     /** Returns null if the statements must be evaluated as a whole: one fails, changes a key or may insert a stale one, or they examine too many rows. */
-    Folder.@Nullable Result fold() {
+    Folder.@Nullable Result foldRows() {
         List<EncodedEffect> effects = new ArrayList<>(request.statements().size());
         for (StatementRequest statement : request.statements()) {
             EncodedEffect effect = foldStatement(
@@ -112,7 +112,7 @@ final class RowFolder {
             builder.retainCurrentRows(effect);
         }
         try {
-            return evaluate(statement, selection.tableId(), staleRows, builder, hasSuccessor);
+            return evaluateStatement(statement, selection.tableId(), staleRows, builder, hasSuccessor);
         } catch (SqlException e) {
             return null;
         }
@@ -180,7 +180,7 @@ final class RowFolder {
         return Objects.requireNonNullElseGet(change.readOldRow(), () -> Objects.requireNonNull(change.readNewRow()));
     }
 
-    private @Nullable EncodedEffect evaluate(
+    private @Nullable EncodedEffect evaluateStatement(
             StatementRequest statement,
             int tableId,
             List<StaleRow> staleRows,
@@ -190,7 +190,7 @@ final class RowFolder {
         InPlacePlan plan = plans.getInPlacePlan(program.plan(), request, catalog);
         for (StaleRow stale : staleRows) {
             Row row = stale.row();
-            Row output = row != null && stale.satisfiesCondition() ? plan.evaluate(row, program.context()) : null;
+            Row output = row != null && stale.satisfiesCondition() ? plan.evaluateRow(row, program.context()) : null;
             if (row != null && output != null) {
                 Row newRow = (Row) output.get(StatementPlan.Write.NEW_ROW);
                 if (!plan.preservesKeys(row, newRow)) {

@@ -73,7 +73,7 @@ public final class Sequencer {
     }
 
     /** Orders {@code request}. {@code recipient} is completed through a later {@link Batch}. */
-    public void submit(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {
+    public void submitRequest(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {
         switch (request) {
             case CommitRequest commit -> {
                 plans.registerAll(commit.plans());
@@ -81,22 +81,24 @@ public final class Sequencer {
                 resumeDeferredCommits();
             }
             case SequencerRequest.AppendChunk chunk -> pendingChunks.add(new Pending<>(chunk, recipient));
-            case SequencerRequest.Barrier barrier -> ledger.reply(recipient, appendBarrier(barrier));
-            case SequencerRequest.Fence fence -> ledger.reply(recipient, appendFence(fence));
-            case SequencerRequest.OpenStage open -> ledger.reply(recipient, openStage(open));
-            case SequencerRequest.AllocateSequence allocation -> ledger.reply(recipient, allocateSequence(allocation));
-            case SequencerRequest.Propose(ControlRecord record) -> ledger.reply(recipient, appendProposal(record));
+            case SequencerRequest.Barrier barrier -> ledger.sendAfterCommit(recipient, appendBarrier(barrier));
+            case SequencerRequest.Fence fence -> ledger.sendAfterCommit(recipient, appendFence(fence));
+            case SequencerRequest.OpenStage open -> ledger.sendAfterCommit(recipient, openStage(open));
+            case SequencerRequest.AllocateSequence allocation ->
+                ledger.sendAfterCommit(recipient, allocateSequence(allocation));
+            case SequencerRequest.Propose(ControlRecord record) ->
+                ledger.sendAfterCommit(recipient, appendProposal(record));
         }
     }
 
     /** Ends the reservations that have timed out. Call it every millisecond while {@link #hasReservations}. */
-    public void tick() {
+    public void expireReservations() {
         long nowMicros = clock.getMonotonicMicros();
-        reservationEnded |= !reservations.isEmpty() && reservations.expire(nowMicros);
+        reservationEnded |= !reservations.isEmpty() && reservations.expireReservations(nowMicros);
         resumeDeferredCommits();
         if (nowMicros - lastDecayMicros >= CONTENTION_HALF_LIFE_MICROS) {
             lastDecayMicros = nowMicros;
-            contention.decay();
+            contention.halveCounts();
         }
     }
 
@@ -104,7 +106,7 @@ public final class Sequencer {
     public @Nullable Batch pollBatch() {
         if (!ledger.hasFinishedBatch() && !pendingChunks.isEmpty()) {
             Pending<SequencerRequest.AppendChunk> pending = pendingChunks.remove();
-            ledger.reply(pending.recipient(), appendChunk(pending.request()));
+            ledger.sendAfterCommit(pending.recipient(), appendChunk(pending.request()));
         }
         long nowMicros = clock.getMonotonicMicros();
         Batch batch = ledger.pollBatch(nowMicros - lastBatchMicros >= HEARTBEAT_INTERVAL_MICROS);
@@ -131,7 +133,7 @@ public final class Sequencer {
     }
 
     /** Discards this sequencer, and returns the recipients whose requests are in no batch that it has handed out. */
-    public List<CompletableFuture<SequencerResponse>> abandon() {
+    public List<CompletableFuture<SequencerResponse>> abandonRequests() {
         List<CompletableFuture<SequencerResponse>> recipients = new ArrayList<>();
         for (Batch batch = ledger.pollBatch(false); batch != null; batch = ledger.pollBatch(false)) {
             batch.replies().forEach(reply -> recipients.add(reply.recipient()));
@@ -148,7 +150,7 @@ public final class Sequencer {
             response = createMismatch(false, StageTurns.RETRY_DELAY_MICROS);
         }
         if (response == null) {
-            Folder.Result result = folder.fold(request, ledger.getState(), ledger.getLastTimestamp() + 1);
+            Folder.Result result = folder.foldRequest(request, ledger.getState(), ledger.getLastTimestamp() + 1);
             response = result == null ? handleMismatch(request) : commitUnlessDeferred(request, result);
         }
         if (response == null) {
@@ -160,7 +162,7 @@ public final class Sequencer {
             releaseReservation(request);
         }
         turns.recordResponse(request, response);
-        ledger.reply(pending.recipient(), response);
+        ledger.sendAfterCommit(pending.recipient(), response);
     }
 
     /** The holder of a reservation is already delaying small commits, so it finishes first. */
@@ -181,14 +183,14 @@ public final class Sequencer {
             }
             if (transaction.firstId() instanceof TransactionId.Session session
                     && state.fencedSessionIds().contains(session.sessionId())) {
-                return refuse(
+                return createRefusal(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "session " + session.sessionId()
                                 + " can no longer write, because another session has looked up its outcomes");
             }
             if (transaction.firstId() instanceof TransactionId.Request
                     && request.arrivalTimestamp() < state.outcomesSince()) {
-                return refuse(
+                return createRefusal(
                         SqlState.SERIALIZATION_FAILURE,
                         "the transaction has a request id and ran for longer than outcomes are retained");
             }
@@ -203,7 +205,7 @@ public final class Sequencer {
 
     /** Returns null if the request must wait for a reservation to end. */
     private @Nullable SequencerResponse commitUnlessDeferred(CommitRequest request, Folder.Result result) {
-        if (!reservations.isEmpty() && reservations.defers(request, result.decodeEffects())) {
+        if (!reservations.isEmpty() && reservations.shouldDefer(request, result.decodeEffects())) {
             return null;
         }
         List<Long> timestamps = ledger.appendTransactions(request, result);
@@ -231,7 +233,7 @@ public final class Sequencer {
         }
         // The commits that the previous reservation deferred go first, or consecutive reservations could starve them.
         if (releaseReservation(request)
-                || reservations.defers(
+                || reservations.shouldDefer(
                         request, Folder.Result.ofUnchanged(request).decodeEffects())) {
             return null;
         }
@@ -241,7 +243,8 @@ public final class Sequencer {
     }
 
     private boolean releaseReservation(CommitRequest request) {
-        boolean released = request.reservation() != null && reservations.release(request, clock.getMonotonicMicros());
+        boolean released =
+                request.reservation() != null && reservations.releaseReservation(request, clock.getMonotonicMicros());
         reservationEnded |= released;
         return released;
     }
@@ -304,7 +307,7 @@ public final class Sequencer {
         }
         if (record instanceof ControlRecord.TopologyChanged(Topology topology)
                 && topology.version() != ledger.getState().topology().version() + 1) {
-            return refuse(
+            return createRefusal(
                     SqlState.SERIALIZATION_FAILURE, "topology version " + topology.version() + " is not the next one");
         }
         if (!(record instanceof ControlRecord.StageDropped(long stageId))
@@ -325,12 +328,12 @@ public final class Sequencer {
     }
 
     private static SequencerResponse refuseDroppedStage() {
-        return refuse(
+        return createRefusal(
                 SqlState.SERIALIZATION_FAILURE,
                 "the staged changes were dropped, because their gateway was unreachable");
     }
 
-    private static SequencerResponse refuse(SqlState state, String message) {
+    private static SequencerResponse createRefusal(SqlState state, String message) {
         return new SequencerResponse.Refused(SqlError.of(state, message));
     }
 }

@@ -74,7 +74,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     /** Starts to serve requests whenever {@code replicatedLog}, whose state machine this is, leads. */
     public void start(ReplicatedLog replicatedLog) {
         log = replicatedLog;
-        transport.register(SequencerProtocol.SUBMIT, this::submit);
+        transport.register(SequencerProtocol.SUBMIT, this::submitRequest);
         transport.register(SequencerProtocol.GET_STATE, request -> readState(replicatedLog, request));
         transport.register(SequencerProtocol.GET_CONTENDED_KEYS, _ -> {
             Epoch current = epoch;
@@ -95,8 +95,8 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     }
 
     /** Appends {@code record}. The future fails unless it is known to be committed. */
-    public CompletableFuture<Empty> propose(ControlRecord record) {
-        return submit(new SequencerRequest.Propose(record)).thenApply(response -> switch (response) {
+    public CompletableFuture<Empty> proposeRecord(ControlRecord record) {
+        return submitRequest(new SequencerRequest.Propose(record)).thenApply(response -> switch (response) {
             case SequencerResponse.Done _ -> Empty.INSTANCE;
             case SequencerResponse.Refused(SqlError error) -> throw error.toException();
             default ->
@@ -143,7 +143,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         stopLeading();
     }
 
-    private CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
+    private CompletableFuture<SequencerResponse> submitRequest(SequencerRequest request) {
         if (!isLeading()) {
             return CompletableFuture.failedFuture(LeaderClient.createNotLeaderError());
         }
@@ -206,13 +206,15 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         epoch = current;
         while (leadingTerm == term && !current.failed().get()) {
             boolean hasOrdered = orderSubmissions(sequencer);
-            sequencer.tick();
+            sequencer.expireReservations();
             if (!appendBatch(current) && !hasOrdered) {
                 LockSupport.parkNanos(sequencer.hasReservations() ? RESERVATION_PARK_NANOS : IDLE_PARK_NANOS);
             }
         }
         epoch = null;
-        sequencer.abandon().forEach(recipient -> recipient.completeExceptionally(LeaderClient.createNotLeaderError()));
+        sequencer
+                .abandonRequests()
+                .forEach(recipient -> recipient.completeExceptionally(LeaderClient.createNotLeaderError()));
         return sequencer.getLastTimestamp();
     }
 
@@ -223,7 +225,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
             if (submission == null) {
                 break;
             }
-            sequencer.submit(submission.request(), submission.recipient());
+            sequencer.submitRequest(submission.request(), submission.recipient());
             count++;
         }
         return count > 0;
@@ -246,7 +248,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                     }
                     current.entriesInFlight().decrementAndGet();
                     LockSupport.unpark(thread);
-                    batch.complete(outcome);
+                    batch.completeRequests(outcome);
                 });
         return true;
     }

@@ -50,11 +50,11 @@ final class Tail {
 
     Tail(long startTimestamp, long maxBytes) {
         this.startTimestamp = startTimestamp;
-        ring = new ChangeRing(maxBytes, this::invalidate);
+        ring = new ChangeRing(maxBytes, this::invalidateTable);
     }
 
     /** Appends the remaining changes of {@code changes}. An additive one only invalidates its table. */
-    void append(long timestamp, ChangeCursor changes) {
+    void appendChanges(long timestamp, ChangeCursor changes) {
         TableTail table = null;
         int tableId = 0;
         while (changes.advance()) {
@@ -63,7 +63,7 @@ final class Tail {
                 table = getTable(tableId);
             }
             if (changes.isAdditive()) {
-                invalidate(tableId, timestamp);
+                invalidateTable(tableId, timestamp);
             } else {
                 table.newestSequence = ring.append(timestamp, changes, table.newestSequence);
             }
@@ -76,7 +76,7 @@ final class Tail {
     }
 
     /** Notes that the table changed at {@code timestamp} in ways that the tail does not hold. */
-    void invalidate(int tableId, long timestamp) {
+    void invalidateTable(int tableId, long timestamp) {
         TableTail table = getTable(tableId);
         table.horizon = Math.max(table.horizon, timestamp);
     }
@@ -89,7 +89,7 @@ final class Tail {
         ArrayDeque<StagedCommit> commits = getTable(tableId).stagedCommits;
         commits.addFirst(new StagedCommit(timestamp, bounds));
         if (commits.size() > MAX_STAGED_COMMIT_COUNT) {
-            invalidate(tableId, commits.removeLast().timestamp());
+            invalidateTable(tableId, commits.removeLast().timestamp());
         }
     }
 
@@ -175,7 +175,7 @@ final class Tail {
      *
      * @param maxDecodedCount bounds the changes that it examines, and so the time for which it delays other commits
      */
-    List<Update> select(ReadSpec spec, TableDefinition definition, long afterTimestamp, int maxDecodedCount) {
+    List<Update> selectUpdates(ReadSpec spec, TableDefinition definition, long afterTimestamp, int maxDecodedCount) {
         TableTail table = getTable(spec.tableId());
         if (lacksChanges(spec, definition, afterTimestamp)) {
             throw new TooLargeException();
@@ -247,7 +247,7 @@ final class Tail {
             return null;
         }
         ColumnIndex index = getIndex(new IndexKey(tableId, columns));
-        index.extend(minSequence, newestSequence, maxDecodedCount);
+        index.indexChanges(minSequence, newestSequence, maxDecodedCount);
         return index;
     }
 

@@ -47,7 +47,8 @@ final class TailHost implements TransactionHost, DataSource {
 
     @Override
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        List<Update> updates = tail.select(spec, catalog.getTable(spec.tableId()), afterTimestamp, maxDecodedCount);
+        List<Update> updates =
+                tail.selectUpdates(spec, catalog.getTable(spec.tableId()), afterTimestamp, maxDecodedCount);
         updateCount += updates.size();
         return UpdateCursor.of(Updates.accumulate(spec, updates));
     }
@@ -73,7 +74,7 @@ final class TailHost implements TransactionHost, DataSource {
     }
 
     @Override
-    public void stage(TableUpdate update) {
+    public void stageUpdate(TableUpdate update) {
         throw new TooLargeException();
     }
 

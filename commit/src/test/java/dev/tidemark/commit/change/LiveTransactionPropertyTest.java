@@ -60,11 +60,11 @@ class LiveTransactionPropertyTest {
             Scenario scenario = new Scenario(seed);
             try (LiveTransaction live = scenario.live) {
                 for (int step = 0; step < STEP_COUNT; step++) {
-                    live.evaluate();
+                    live.evaluateStatements();
                     check.accept(scenario);
                     scenario.views.maintainCopies(scenario.random::nextBoolean, false);
                     scenario.generator.writeRows(scenario.database, 10, (_, _) -> false);
-                    live.advance(scenario.database.getTimestamp());
+                    live.advanceTimestamp(scenario.database.getTimestamp());
                 }
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed + " fails for " + scenario.plan.getPlan(), e);
@@ -142,9 +142,9 @@ class LiveTransactionPropertyTest {
             generator.writeRows(database, 10, (_, _) -> false);
             Host sequencer = new Host(database, RequestLimits.DEFAULT, true);
             WorkingSet workingSet = WorkingSet.of(live.getCarriedReads());
-            workingSet.advance(sequencer, live.getTimestamp(), database.getTimestamp());
+            workingSet.advanceTimestamp(sequencer, live.getTimestamp(), database.getTimestamp());
             try (LiveTransaction folded = startTransaction(plan, sequencer, workingSet)) {
-                folded.evaluate();
+                folded.evaluateStatements();
                 assertThat(getResult(folded)).isEqualTo(evaluateFromScratch());
             } catch (TooLargeException _) {
                 // The sequencer answers with a mismatch, and the gateway catches up.
@@ -192,7 +192,7 @@ class LiveTransactionPropertyTest {
         private Optional<Map<Row, Long>> evaluateFromScratch() {
             Host host = new Host(database, RequestLimits.DEFAULT, false);
             try (LiveTransaction reference = startTransaction(referencePlan, host, new WorkingSet())) {
-                reference.evaluate();
+                reference.evaluateStatements();
                 return getResult(reference);
             }
         }
@@ -240,7 +240,7 @@ class LiveTransactionPropertyTest {
         }
 
         @Override
-        public void stage(TableUpdate update) {
+        public void stageUpdate(TableUpdate update) {
             // The statements keep their updates in memory, and no scenario commits.
         }
 

@@ -148,8 +148,8 @@ class ClusterControllerTest {
     @Test
     void dropsTheStagesOfSilentGatewaysOnly() {
         SimulatedCluster cluster = startCluster(3, 3);
-        cluster.propose(new ControlRecord.StageOpened(101, 1));
-        cluster.propose(new ControlRecord.StageOpened(102, 2));
+        cluster.proposeRecord(new ControlRecord.StageOpened(101, 1));
+        cluster.proposeRecord(new ControlRecord.StageOpened(102, 2));
         cluster.nodes.get(2).running = false;
         cluster.runFor(
                 Duration.ofMillis(ClusterController.GATEWAY_TIMEOUT_MILLIS).minusSeconds(2));

@@ -95,7 +95,7 @@ final class SimulatedCluster extends Ticker implements ControlledLog {
     }
 
     @Override
-    public CompletableFuture<?> propose(ControlRecord record) {
+    public CompletableFuture<?> proposeRecord(ControlRecord record) {
         assertThat(leading).isTrue();
         if (record instanceof ControlRecord.TopologyChanged(Topology next)) {
             checkTransition(state.topology(), next);

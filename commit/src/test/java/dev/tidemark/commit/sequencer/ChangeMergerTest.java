@@ -63,7 +63,7 @@ class ChangeMergerTest {
             }
         }
         assertThat(logged)
-                .containsExactlyInAnyOrderElementsOf(Overlay.merge(allChanges).stream()
+                .containsExactlyInAnyOrderElementsOf(Overlay.mergeChanges(allChanges).stream()
                         .flatMap(table -> table.changes().stream().map(change -> Map.entry(table.tableId(), change)))
                         .toList());
     }

@@ -90,7 +90,7 @@ final class SequencerFixture implements SequencerClock {
 
     void advanceClock(long micros) {
         nowMicros += micros;
-        sequencer.tick();
+        sequencer.expireReservations();
         commitEntries();
     }
 
@@ -101,7 +101,7 @@ final class SequencerFixture implements SequencerClock {
     /** Returns the response, or an incomplete future if the request is deferred. */
     CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
         CompletableFuture<SequencerResponse> response = new CompletableFuture<>();
-        sequencer.submit(request, response);
+        sequencer.submitRequest(request, response);
         commitEntries();
         return response;
     }
@@ -126,7 +126,7 @@ final class SequencerFixture implements SequencerClock {
             entries.add(batch.entry());
             state = state.applyEntry(
                     batch.entry().lastTimestamp(), batch.entry().control());
-            batch.complete(new AppendResult.Committed());
+            batch.completeRequests(new AppendResult.Committed());
         }
     }
 

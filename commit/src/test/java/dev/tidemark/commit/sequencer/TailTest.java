@@ -36,7 +36,7 @@ class TailTest {
         tail.invalidateKeys(TABLE.id(), 5, STAGED_KEYS);
         for (ReadSpec spec :
                 List.of(createKeyRead(0, 9), createKeyRead(0, 21), createRangeRead(0, 10), createRangeRead(21, 30))) {
-            assertThat(tail.select(spec, TABLE, 4, MAX_DECODED_COUNT)).isEmpty();
+            assertThat(tail.selectUpdates(spec, TABLE, 4, MAX_DECODED_COUNT)).isEmpty();
         }
         for (ReadSpec spec : List.of(
                 createKeyRead(0, 10),
@@ -45,9 +45,9 @@ class TailTest {
                 createRangeRead(0, 11),
                 createRangeRead(20, 30),
                 ReadSpec.of(TABLE.id(), KeyCondition.ALL))) {
-            assertThatThrownBy(() -> tail.select(spec, TABLE, 4, MAX_DECODED_COUNT))
+            assertThatThrownBy(() -> tail.selectUpdates(spec, TABLE, 4, MAX_DECODED_COUNT))
                     .isInstanceOf(TooLargeException.class);
-            assertThat(tail.select(spec, TABLE, 5, MAX_DECODED_COUNT)).isEmpty();
+            assertThat(tail.selectUpdates(spec, TABLE, 5, MAX_DECODED_COUNT)).isEmpty();
         }
     }
 
@@ -57,14 +57,14 @@ class TailTest {
         for (int timestamp = 1; timestamp <= 1000; timestamp++) {
             tail.invalidateKeys(TABLE.id(), timestamp, STAGED_KEYS);
         }
-        assertThatThrownBy(() -> tail.select(createKeyRead(0, 9), TABLE, 0, MAX_DECODED_COUNT))
+        assertThatThrownBy(() -> tail.selectUpdates(createKeyRead(0, 9), TABLE, 0, MAX_DECODED_COUNT))
                 .isInstanceOf(TooLargeException.class);
-        assertThat(tail.select(createKeyRead(0, 9), TABLE, 990, MAX_DECODED_COUNT))
+        assertThat(tail.selectUpdates(createKeyRead(0, 9), TABLE, 990, MAX_DECODED_COUNT))
                 .isEmpty();
     }
 
     private static void appendChange(Tail tail, long timestamp, RowChange change) {
-        tail.append(
+        tail.appendChanges(
                 timestamp,
                 new ChangeCursor(ChangeCursor.encode(List.of(new TableChanges(TABLE.id(), false, List.of(change))))));
     }
@@ -106,9 +106,9 @@ class TailTest {
         appendChange(tail, 2, new RowChange(KeyCodec.encode(secondId), null, Row.of(secondId, 2L)));
         appendChange(tail, 3, new RowChange(KeyCodec.encode(firstId), Row.of(firstId, 1L), Row.of(firstId, 3L)));
 
-        assertThat(tail.select(createKeyRead(0, firstId), TABLE, 0, MAX_DECODED_COUNT))
+        assertThat(tail.selectUpdates(createKeyRead(0, firstId), TABLE, 0, MAX_DECODED_COUNT))
                 .containsExactly(new Update(Row.of(firstId, 3L), 1));
-        assertThat(tail.select(createKeyRead(0, secondId), TABLE, 0, MAX_DECODED_COUNT))
+        assertThat(tail.selectUpdates(createKeyRead(0, secondId), TABLE, 0, MAX_DECODED_COUNT))
                 .containsExactly(new Update(Row.of(secondId, 2L), 1));
     }
 
@@ -118,9 +118,9 @@ class TailTest {
         for (long id = 1; id <= 500; id++) {
             Row row = Row.of(id, id, "");
             appendChange(tail, id, new RowChange(KeyCodec.encode(id), null, row));
-            assertThat(tail.select(createKeyRead(1, id), TABLE, 0, 10)).containsExactly(new Update(row, 1));
+            assertThat(tail.selectUpdates(createKeyRead(1, id), TABLE, 0, 10)).containsExactly(new Update(row, 1));
         }
-        assertThatThrownBy(() -> tail.select(createRangeRead(0, 1), TABLE, 0, 10))
+        assertThatThrownBy(() -> tail.selectUpdates(createRangeRead(0, 1), TABLE, 0, 10))
                 .isInstanceOf(TooLargeException.class);
     }
 
@@ -133,12 +133,12 @@ class TailTest {
             RowChange change = new RowChange(KeyCodec.encode(1L), rowAt.apply(timestamp - 1), rowAt.apply(timestamp));
             appendChange(tail, timestamp, change);
             for (long afterTimestamp = Math.max(0, timestamp - 250); afterTimestamp < timestamp; afterTimestamp += 7) {
-                assertThat(tail.select(createKeyRead(0, 1), TABLE, afterTimestamp, MAX_DECODED_COUNT))
+                assertThat(tail.selectUpdates(createKeyRead(0, 1), TABLE, afterTimestamp, MAX_DECODED_COUNT))
                         .containsExactly(
                                 new Update(rowAt.apply(afterTimestamp), -1), new Update(rowAt.apply(timestamp), 1));
             }
         }
-        assertThat(tail.select(createKeyRead(1, 7), TABLE, 1050, MAX_DECODED_COUNT))
+        assertThat(tail.selectUpdates(createKeyRead(1, 7), TABLE, 1050, MAX_DECODED_COUNT))
                 .containsExactly(new Update(rowAt.apply(1050), -1), new Update(rowAt.apply(1100), 1));
     }
 
@@ -164,7 +164,7 @@ class TailTest {
                     .filter(condition::matches)
                     .forEach(match -> expected.add(new Update(match, -1)));
             try {
-                assertThat(Updates.consolidate(tail.select(
+                assertThat(Updates.consolidate(tail.selectUpdates(
                                 ReadSpec.of(TABLE.id(), condition), TABLE, afterTimestamp, MAX_DECODED_COUNT)))
                         .containsExactlyInAnyOrderElementsOf(Updates.consolidate(expected));
                 answeredCount++;
@@ -186,7 +186,7 @@ class TailTest {
                     new RowChange(KeyCodec.encode(1L), Row.of(1L, timestamp - 1), Row.of(1L, timestamp)));
         }
         for (long afterTimestamp = 0; afterTimestamp < count; afterTimestamp++) {
-            assertThat(tail.select(SequencerFixture.selectKey(1), TABLE, afterTimestamp, MAX_DECODED_COUNT))
+            assertThat(tail.selectUpdates(SequencerFixture.selectKey(1), TABLE, afterTimestamp, MAX_DECODED_COUNT))
                     .containsExactly(
                             new Update(Row.of(1L, afterTimestamp), -1), new Update(Row.of(1L, (long) count), 1));
         }

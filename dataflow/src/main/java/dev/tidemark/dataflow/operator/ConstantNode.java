@@ -22,7 +22,7 @@ record ConstantNode(Function<Execution, UpdateCursor> opener) implements Node {
     static ConstantNode wrap(Node subtree) {
         return new ConstantNode(
                 execution -> subtree.start(execution.isLive() ? execution.createChild(false) : execution)
-                        .load(null, NO_TIMESTAMP));
+                        .loadRows(null, NO_TIMESTAMP));
     }
 
     static ConstantNode compileValues(Plan.Values plan) {
@@ -59,7 +59,7 @@ record ConstantNode(Function<Execution, UpdateCursor> opener) implements Node {
     public Operator start(Execution execution) {
         return new Operator() {
             @Override
-            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+            public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
                 return opener.apply(execution);
             }
 

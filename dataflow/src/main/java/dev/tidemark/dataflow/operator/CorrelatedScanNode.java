@@ -54,7 +54,7 @@ final class CorrelatedScanNode implements Node {
         }
 
         @Override
-        public UpdateCursor load(@Nullable List<Row> leftRows, long timestamp) {
+        public UpdateCursor loadRows(@Nullable List<Row> leftRows, long timestamp) {
             RangeSet<Bytes> newRanges = TreeRangeSet.create();
             Objects.requireNonNull(leftRows).forEach(row -> addRanges(row, newRanges));
             newRanges.removeAll(trackedRanges);

@@ -84,15 +84,15 @@ public final class Execution implements AutoCloseable {
     /** Performs a look-up: loads {@code keys} from a new operator, which keeps no state after the cursor is closed. */
     UpdateCursor evaluateOnce(Node node, @Nullable List<Row> keys, long timestamp) {
         Execution lookup = createChild(false);
-        return Cursors.withCloseAction(node.start(lookup).load(keys, timestamp), lookup::close);
+        return Cursors.withCloseAction(node.start(lookup).loadRows(keys, timestamp), lookup::close);
     }
 
     /** Drains {@code updates} within the memory limits, and returns their net effect with retractions first. */
-    List<Update> consolidate(UpdateCursor updates) {
+    List<Update> consolidateUpdates(UpdateCursor updates) {
         List<Update> buffered = new ArrayList<>();
         try (Execution buffer = createChild(false)) {
             updates.drain(update -> {
-                buffer.reserve(estimateBytes(update.row()));
+                buffer.reserveBytes(estimateBytes(update.row()));
                 buffered.add(update);
             });
             return Cursors.consolidate(buffered);
@@ -160,10 +160,10 @@ public final class Execution implements AutoCloseable {
     }
 
     /** Accounts for {@code byteCount} more bytes, or fewer if it is negative, and throws 53200 past a limit. */
-    void reserve(long byteCount) {
+    void reserveBytes(long byteCount) {
         reservedBytes += byteCount;
         if (parent != null) {
-            parent.reserve(byteCount);
+            parent.reserveBytes(byteCount);
         } else if (Math.abs(reservedBytes - pooledBytes) >= POOL_GRANULARITY_BYTES) {
             synchronizeWithPool();
         }

@@ -20,7 +20,7 @@ final class FilterNode extends LinearNode {
     }
 
     @Override
-    UpdateCursor transform(UpdateCursor updates, Execution execution) {
+    UpdateCursor transformUpdates(UpdateCursor updates, Execution execution) {
         StatementContext context = execution.getContext();
         return execution.mapUpdates(updates, (update, output) -> {
             try {

@@ -35,7 +35,7 @@ final class FlatMapNode extends LinearNode {
     }
 
     @Override
-    UpdateCursor transform(UpdateCursor updates, Execution execution) {
+    UpdateCursor transformUpdates(UpdateCursor updates, Execution execution) {
         return Cursors.flatten(
                 () -> {
                     List<Update> batch = updates.next();

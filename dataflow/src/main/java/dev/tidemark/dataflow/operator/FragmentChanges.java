@@ -69,7 +69,7 @@ public final class FragmentChanges {
                 (update, output) ->
                         output.add(new Update(AdditiveRows.multiply(update.row(), -1, fragment.keyWidth()), 1)));
         return Cursors.concatenate(
-                List.of(retractions, accumulate(rows.start(execution).load(null, timestamp), execution)));
+                List.of(retractions, accumulate(rows.start(execution).loadRows(null, timestamp), execution)));
     }
 
     private UpdateCursor accumulate(UpdateCursor updates, Execution execution) {

@@ -101,7 +101,7 @@ final class FragmentCopies {
         });
         return new LinearNode(additiveRows) {
             @Override
-            UpdateCursor transform(UpdateCursor updates, Execution execution) {
+            UpdateCursor transformUpdates(UpdateCursor updates, Execution execution) {
                 return execution.mapUpdates(
                         updates,
                         (update, output) -> output.add(new Update(restoreKeyOrder(update.row()), update.diff())));

@@ -42,11 +42,11 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
 
         GroupedTopRowsOperator(Execution execution) {
             this.execution = execution;
-            this.limit = topRows.window().evaluate(execution.getContext()).end();
+            this.limit = topRows.window().evaluateBounds(execution.getContext()).end();
         }
 
         @Override
-        public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
             KeyCondition condition = keys == null
                     ? access.evaluateAccessPath(execution.getContext())
                     : access.createLookup(keys, execution.getContext());
@@ -85,7 +85,7 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
             if (execution.isLive()) {
                 groupReaders.addAll(readers);
             }
-            return Cursors.openAll(readers, reader -> reader.load(null, timestamp));
+            return Cursors.openAll(readers, reader -> reader.loadRows(null, timestamp));
         }
 
         /** Spares large groups the attempt to read them whole, which would also put all their rows into the read set. */
@@ -103,7 +103,7 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
             if (wholeGroupReader == null) {
                 wholeGroupReader = ScanNode.createForRows(access).start(execution);
             }
-            return wholeGroupReader.load(keys, timestamp);
+            return wholeGroupReader.loadRows(keys, timestamp);
         }
 
         @Override

@@ -75,8 +75,8 @@ abstract class GroupingOperator<G> implements Operator {
     }
 
     @Override
-    public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
-        return new Load().open(source.load(keys, timestamp));
+    public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
+        return new Load().open(source.loadRows(keys, timestamp));
     }
 
     @Override
@@ -118,7 +118,7 @@ abstract class GroupingOperator<G> implements Operator {
     }
 
     private G addGroup(Map<Bytes, G> target, Bytes key, Row firstRow, Execution memory) {
-        memory.reserve(estimateGroupBytes(key));
+        memory.reserveBytes(estimateGroupBytes(key));
         G group = createGroup(firstRow);
         target.put(key, group);
         return group;
@@ -142,7 +142,7 @@ abstract class GroupingOperator<G> implements Operator {
         // After a spill, a group that is not resident would be restored from the rows that the store still has.
         if (isEmpty(group) && !hasImplicitGroup() && spilledRows == null) {
             groups.remove(key);
-            groupMemory.reserve(-estimateGroupBytes(key));
+            groupMemory.reserveBytes(-estimateGroupBytes(key));
         }
         return change;
     }

@@ -58,9 +58,9 @@ final class JoinOperator implements Operator {
     }
 
     @Override
-    public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+    public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
         mayDropLeftRows = keys == null;
-        ProbeQueue probes = new ProbeQueue(left.load(keys, timestamp), timestamp);
+        ProbeQueue probes = new ProbeQueue(left.loadRows(keys, timestamp), timestamp);
         if (node.opensRightEarly() && keys == null) {
             probes.pending.add(new Probe(List.of(), List.of(), right.requestAllRows(timestamp)));
         }

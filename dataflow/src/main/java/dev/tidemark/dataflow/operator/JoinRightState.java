@@ -79,18 +79,18 @@ final class JoinRightState {
         }
         return switch (strategy) {
             case LOAD_ALL -> requestAllRows(timestamp);
-            case LOAD_CORRELATED -> new Request(operator.load(leftRows, timestamp), index, false);
+            case LOAD_CORRELATED -> new Request(operator.loadRows(leftRows, timestamp), index, false);
             case LOOK_UP -> lookUpRows(leftRows, matcher.getLeftKeys(), timestamp);
             case LOAD_KEYS -> {
                 List<Row> keys = input.collectNewKeys(leftRows, matcher.getLeftKeys(), loadedKeys);
-                operatorExecution.reserve((long) KEY_BYTES * keys.size());
-                yield new Request(keys.isEmpty() ? Cursors.EMPTY : operator.load(keys, timestamp), index, false);
+                operatorExecution.reserveBytes((long) KEY_BYTES * keys.size());
+                yield new Request(keys.isEmpty() ? Cursors.EMPTY : operator.loadRows(keys, timestamp), index, false);
             }
         };
     }
 
     Request requestAllRows(long timestamp) {
-        UpdateCursor rows = loadedAll ? Cursors.EMPTY : operator.load(null, timestamp);
+        UpdateCursor rows = loadedAll ? Cursors.EMPTY : operator.loadRows(null, timestamp);
         loadedAll = true;
         return new Request(rows, index, false);
     }

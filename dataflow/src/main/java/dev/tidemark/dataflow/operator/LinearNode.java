@@ -15,20 +15,20 @@ abstract class LinearNode implements Node {
         this.input = input;
     }
 
-    abstract UpdateCursor transform(UpdateCursor updates, Execution execution);
+    abstract UpdateCursor transformUpdates(UpdateCursor updates, Execution execution);
 
     @Override
     public final Operator start(Execution execution) {
         Operator source = input.start(execution);
         return new Operator() {
             @Override
-            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
-                return transform(source.load(keys, timestamp), execution);
+            public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
+                return transformUpdates(source.loadRows(keys, timestamp), execution);
             }
 
             @Override
             public UpdateCursor advance(long afterTimestamp, long timestamp) {
-                return transform(source.advance(afterTimestamp, timestamp), execution);
+                return transformUpdates(source.advance(afterTimestamp, timestamp), execution);
             }
 
             @Override

@@ -54,10 +54,10 @@ record MaintainedFragmentNode(
         }
 
         @Override
-        public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
             return Cursors.defer(Cursors.EMPTY, () -> {
                 UpdateCursor rows = computed == null ? openStoredRows(keys, timestamp) : null;
-                return rows != null ? rows : getComputed().load(keys, timestamp);
+                return rows != null ? rows : getComputed().loadRows(keys, timestamp);
             });
         }
 
@@ -123,7 +123,7 @@ record MaintainedFragmentNode(
             }
             try (Execution probe =
                     execution.createChild(execution.isLive(), new MeteredSource(execution.getSource(), rowBudget))) {
-                return Cursors.tryCollect(definition.start(probe).load(keys, timestamp), rowBudget) != null;
+                return Cursors.tryCollect(definition.start(probe).loadRows(keys, timestamp), rowBudget) != null;
             } catch (MeteredSource.BudgetExceededException _) {
                 return false;
             }
@@ -135,7 +135,7 @@ record MaintainedFragmentNode(
                 storedKeys = null;
             } else {
                 storedKeys.addAll(keys);
-                keys.forEach(key -> execution.reserve(Execution.estimateBytes(key)));
+                keys.forEach(key -> execution.reserveBytes(Execution.estimateBytes(key)));
             }
         }
 

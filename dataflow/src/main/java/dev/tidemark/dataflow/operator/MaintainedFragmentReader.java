@@ -156,7 +156,8 @@ final class MaintainedFragmentReader {
     private @Nullable UpdateCursor tryDefinition(Execution execution, long timestamp) {
         long rowBudget = BUDGET_GROWTH_FACTOR * execution.getLimits().maxViewLagRowCount();
         try (Execution metered = execution.createChild(false, new MeteredSource(execution.getSource(), rowBudget))) {
-            return UpdateCursor.of(metered.consolidate(rows.start(metered).load(null, timestamp)));
+            return UpdateCursor.of(
+                    metered.consolidateUpdates(rows.start(metered).loadRows(null, timestamp)));
         } catch (MeteredSource.BudgetExceededException _) {
             return null;
         }
@@ -199,7 +200,7 @@ final class MaintainedFragmentReader {
         try (Execution metered = execution.createChild(true, new MeteredSource(execution.getSource(), rowBudget))) {
             Operator operator = resumeDefinition(metered);
             long sign = Long.signum(timestamp - progress);
-            for (Update update : metered.consolidate(
+            for (Update update : metered.consolidateUpdates(
                     operator.advance(Math.min(progress, timestamp), Math.max(progress, timestamp)))) {
                 if (ErrorRows.isError(update.row(), fragment.getAdditiveWidth())) {
                     return null;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One execution of a {@link Node}.
  *
- * <p>Opening a cursor starts its reads and does not block. Several cursors of {@link #load} may be open at one timestamp,
+ * <p>Opening a cursor starts its reads and does not block. Several cursors of {@link #loadRows} may be open at one timestamp,
  * and are drained in the order of opening. A cursor of {@link #advance} is drained before the next call.
  */
 public interface Operator {
@@ -17,7 +17,7 @@ public interface Operator {
      *
      * @param keys values of the node's key columns, possibly repeated, none of which was loaded before; or null, once, for all rows
      */
-    UpdateCursor load(@Nullable List<Row> keys, long timestamp);
+    UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp);
 
     /** Returns the changes of the tracked rows. They need not be consolidated. */
     UpdateCursor advance(long afterTimestamp, long timestamp);

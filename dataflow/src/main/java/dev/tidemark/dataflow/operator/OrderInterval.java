@@ -27,7 +27,7 @@ record OrderInterval(
         @Nullable Row after,
         @Nullable Row last) {
     /** Returns the read of those rows of {@code selection} that lie in this interval. */
-    ReadSpec restrict(ReadSpec selection) {
+    ReadSpec restrictRead(ReadSpec selection) {
         List<Expression> conjuncts = new ArrayList<>();
         if (after != null) {
             conjuncts.add(createFollowsPredicate(after));

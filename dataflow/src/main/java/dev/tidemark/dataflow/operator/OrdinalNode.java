@@ -41,8 +41,8 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
         }
 
         @Override
-        public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
-            return execution.mapUpdates(source.load(keys, timestamp), this::numberRows);
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
+            return execution.mapUpdates(source.loadRows(keys, timestamp), this::numberRows);
         }
 
         @Override
@@ -50,7 +50,8 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
             UpdateCursor changes = source.advance(afterTimestamp, timestamp);
             return Cursors.defer(
                     changes,
-                    () -> execution.mapUpdates(UpdateCursor.of(execution.consolidate(changes)), this::numberRows));
+                    () -> execution.mapUpdates(
+                            UpdateCursor.of(execution.consolidateUpdates(changes)), this::numberRows));
         }
 
         private void numberRows(Update update, List<Update> output) {
@@ -69,7 +70,7 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
             long ordinal =
                     sequenceId == null ? ++counter : execution.getEnvironment().allocateSequenceValue(sequenceId);
             if (execution.isLive()) {
-                execution.reserve(ENTRY_BYTES + row.getEncoded().length);
+                execution.reserveBytes(ENTRY_BYTES + row.getEncoded().length);
                 occurrences.compute(Bytes.wrap(row.getEncoded()), (_, previous) -> new Occurrence(ordinal, previous));
             }
             return ordinal;
@@ -81,7 +82,7 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
             if (newest.previous() != null) {
                 occurrences.put(key, newest.previous());
             }
-            execution.reserve(-ENTRY_BYTES - key.getLength());
+            execution.reserveBytes(-ENTRY_BYTES - key.getLength());
             return newest.ordinal();
         }
     }

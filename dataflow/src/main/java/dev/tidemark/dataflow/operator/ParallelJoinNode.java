@@ -69,7 +69,7 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
         }
         return new Operator() {
             @Override
-            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+            public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
                 return new ParallelLoad(execution, timestamp);
             }
 
@@ -158,7 +158,7 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
         private void runHelper() {
             Message lastMessage = new Finished();
             try (Execution helper = execution.createSibling(createSource(), MAX_HELPER_COUNT);
-                    UpdateCursor rows = input.start(helper).load(null, timestamp)) {
+                    UpdateCursor rows = input.start(helper).loadRows(null, timestamp)) {
                 accumulateRows(rows);
             } catch (RuntimeException | Error e) {
                 lastMessage = new Failed(e);

@@ -28,7 +28,7 @@ final class ProjectNode extends LinearNode {
     }
 
     @Override
-    UpdateCursor transform(UpdateCursor updates, Execution execution) {
+    UpdateCursor transformUpdates(UpdateCursor updates, Execution execution) {
         StatementContext context = execution.getContext();
         return execution.mapUpdates(
                 updates, (update, output) -> output.add(new Update(projectRow(update.row(), context), update.diff())));

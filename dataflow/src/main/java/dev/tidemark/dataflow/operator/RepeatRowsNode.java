@@ -18,7 +18,7 @@ final class RepeatRowsNode extends LinearNode {
     }
 
     @Override
-    UpdateCursor transform(UpdateCursor updates, Execution execution) {
+    UpdateCursor transformUpdates(UpdateCursor updates, Execution execution) {
         return execution.mapUpdates(updates, (update, output) -> {
             Row row = update.row().slice(0, width);
             if (ErrorRows.isError(update.row(), keyWidth + 1)) {

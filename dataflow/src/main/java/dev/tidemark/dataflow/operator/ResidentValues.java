@@ -47,7 +47,7 @@ final class ResidentValues implements ValueMultiset {
         }
         SpilledValues spilled = new SpilledValues(store, id, usage);
         forEach((residentValue, count) -> {
-            memory.reserve(-estimateBytes(residentValue));
+            memory.reserveBytes(-estimateBytes(residentValue));
             spilled.add(residentValue, count, memory);
         });
         return spilled;
@@ -61,7 +61,7 @@ final class ResidentValues implements ValueMultiset {
         if (sizeChange == 0) {
             return;
         }
-        memory.reserve(sizeChange * estimateBytes(value));
+        memory.reserveBytes(sizeChange * estimateBytes(value));
         if (!keepsOnlyExtremes) {
             distinctCount += hasEqualNeighbor(value) ? 0 : sizeChange;
         } else if (counts.size() > pruneThreshold) {
@@ -100,7 +100,7 @@ final class ResidentValues implements ValueMultiset {
         Object greatest = findExtreme(true);
         pruned |= counts.entrySet().removeIf(entry -> {
             boolean inner = entry.getValue() > 0 && entry.getKey() != least && entry.getKey() != greatest;
-            memory.reserve(inner ? -estimateBytes(entry.getKey()) : 0);
+            memory.reserveBytes(inner ? -estimateBytes(entry.getKey()) : 0);
             return inner;
         });
         pruneThreshold = MIN_PRUNED_SIZE + 2 * counts.size();

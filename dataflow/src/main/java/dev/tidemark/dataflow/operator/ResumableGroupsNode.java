@@ -42,8 +42,8 @@ record ResumableGroupsNode(Node stateful, Supplier<Lookup> lookup) implements No
             private @Nullable Operator resumedInput;
 
             @Override
-            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
-                return operator.load(keys, timestamp);
+            public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
+                return operator.loadRows(keys, timestamp);
             }
 
             @Override
@@ -74,7 +74,7 @@ record ResumableGroupsNode(Node stateful, Supplier<Lookup> lookup) implements No
             // A left error row of a join has no known right columns, and is in no group that can be looked up.
             if (!Arrays.asList(key.getValues()).contains(ErrorRows.UNKNOWN)
                     && keys.putIfAbsent(KeyCodec.encodeRow(key), key) == null) {
-                memory.reserve(Execution.estimateBytes(key));
+                memory.reserveBytes(Execution.estimateBytes(key));
             }
         });
         Iterator<List<Row>> slices =
@@ -95,7 +95,7 @@ record ResumableGroupsNode(Node stateful, Supplier<Lookup> lookup) implements No
         Node groups = lookup.get().groups();
         try (UpdateCursor before = execution.evaluateOnce(groups, keys, afterTimestamp);
                 UpdateCursor after = execution.evaluateOnce(groups, keys, timestamp)) {
-            return UpdateCursor.of(execution.consolidate(Cursors.concatenate(List.of(
+            return UpdateCursor.of(execution.consolidateUpdates(Cursors.concatenate(List.of(
                     execution.mapUpdates(
                             before, (update, output) -> output.add(new Update(update.row(), -update.diff()))),
                     after))));

@@ -74,7 +74,7 @@ final class RowIndex implements AutoCloseable {
     private void addToHashTable(Bytes key, Update update) {
         RowBucket bucket = buckets.computeIfAbsent(key, _ -> new RowBucket());
         if (bucket.isEmpty()) {
-            memory.reserve(BUCKET_BYTES + key.getLength());
+            memory.reserveBytes(BUCKET_BYTES + key.getLength());
             entryCount++;
         }
         if (isCounted(update.row())) {
@@ -84,7 +84,7 @@ final class RowIndex implements AutoCloseable {
         }
         if (bucket.isEmpty()) {
             buckets.remove(key);
-            memory.reserve(-BUCKET_BYTES - key.getLength());
+            memory.reserveBytes(-BUCKET_BYTES - key.getLength());
             entryCount--;
         }
     }
@@ -100,7 +100,7 @@ final class RowIndex implements AutoCloseable {
         bucket.add(storage == Storage.ENCODED ? new Update(Row.wrapEncoded(row.getEncoded()), update.diff()) : update);
         int size = bucket.getEntries().size();
         long rowBytes = storage == Storage.ENCODED ? 96 + row.getEncoded().length : Execution.estimateBytes(row);
-        account.reserve((size - previousSize) * rowBytes);
+        account.reserveBytes((size - previousSize) * rowBytes);
         return Math.max(size, 1) - Math.max(previousSize, 1);
     }
 

@@ -26,7 +26,7 @@ record RowWindow(@Nullable Evaluator offset, @Nullable Evaluator limit) {
                 plan.limit() == null ? null : ExpressionCompiler.compile(plan.limit()));
     }
 
-    Bounds evaluate(StatementContext context) {
+    Bounds evaluateBounds(StatementContext context) {
         long start = offset != null && offset.evaluate(Row.EMPTY, context) instanceof Long value ? value : 0;
         long count = limit != null && limit.evaluate(Row.EMPTY, context) instanceof Long value ? value : Long.MAX_VALUE;
         if (start < 0) {

@@ -38,7 +38,7 @@ public final class RunningDataflow implements Dataflow {
     public UpdateCursor hydrate(long timestamp) {
         Preconditions.checkState(frontier == NOT_STARTED, "dataflow is already at timestamp %s", frontier);
         frontier = timestamp;
-        return separateErrors(root.load(null, timestamp), this::addError);
+        return separateErrors(root.loadRows(null, timestamp), this::addError);
     }
 
     @Override

@@ -52,7 +52,7 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
             TableAccess access, List<Expression> projection, List<SortKey> order, RowWindow window) {
         return new ScanNode(access, (condition, context) -> {
             ReadSpec rows = access.createFilteredSpec(condition, context);
-            long limit = window.evaluate(context).end();
+            long limit = window.evaluateBounds(context).end();
             if (limit > TopRowsNode.MAX_LIMIT) {
                 return rows;
             }
@@ -108,7 +108,7 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         }
 
         @Override
-        public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
             ReadSpec spec = keys == null ? trackAllRows() : trackKeys(keys);
             return AccessPathEvaluator.isEmpty(spec.condition())
                     ? Cursors.EMPTY

@@ -71,15 +71,15 @@ record TopKNode(
 
         TopKOperator(Execution execution) {
             super(execution, input, groupColumns);
-            bounds = window.evaluate(execution.getContext());
+            bounds = window.evaluateBounds(execution.getContext());
         }
 
         @Override
-        public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
             if (execution.isLive() || !unordered) {
-                return super.load(keys, timestamp);
+                return super.loadRows(keys, timestamp);
             }
-            UpdateCursor rows = execution.mapUpdates(source.load(keys, timestamp), (update, output) -> {
+            UpdateCursor rows = execution.mapUpdates(source.loadRows(keys, timestamp), (update, output) -> {
                 if (position < bounds.end()) {
                     position = addIfInWindow(update.row(), update.diff(), position, output::add);
                 }
@@ -122,7 +122,7 @@ record TopKNode(
             int previousSize = group.rows.size();
             group.rows.merge(row, diff, (left, right) -> left + right == 0 ? null : left + right);
             group.rowCount += diff;
-            memory.reserve((group.rows.size() - previousSize) * Execution.estimateBytes(row));
+            memory.reserveBytes((group.rows.size() - previousSize) * Execution.estimateBytes(row));
         }
 
         @Override

@@ -32,12 +32,12 @@ record TopRowsNode(
 
     private static final int SLACK_GROWTH_FACTOR = 8;
 
-    /** Stands for the next interval in {@link Operator#load}. Operators on the way to the scan treat it as new keys. */
+    /** Stands for the next interval in {@link Operator#loadRows}. Operators on the way to the scan treat it as new keys. */
     private static final List<Row> NEXT_INTERVAL = List.of(Row.EMPTY);
 
     @Override
     public Operator start(Execution execution) {
-        long limit = window.evaluate(execution.getContext()).end();
+        long limit = window.evaluateBounds(execution.getContext()).end();
         return limit > MAX_LIMIT
                 ? applyPipeline(ScanNode.createForRows(access)).start(execution)
                 : start(
@@ -94,7 +94,7 @@ record TopRowsNode(
         }
 
         @Override
-        public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
             if (isEmpty()) {
                 return Cursors.EMPTY;
             }
@@ -128,7 +128,7 @@ record TopRowsNode(
             previousCutoff = cutoff;
             cutoff = slack > MAX_LIMIT * SLACK_GROWTH_FACTOR ? null : findCutoff(cutoff, (int) hintCount, timestamp);
             complete = cutoff == null;
-            return countRows(output.load(NEXT_INTERVAL, timestamp));
+            return countRows(output.loadRows(NEXT_INTERVAL, timestamp));
         }
 
         /** Returns the row {@code rowCount} positions after {@code after}, or null if the selection ends before it. */
@@ -149,7 +149,7 @@ record TopRowsNode(
         }
 
         private ReadSpec createInterval(@Nullable Row after, @Nullable Row last) {
-            return new OrderInterval(access.getTable(), order, after, last).restrict(selection);
+            return new OrderInterval(access.getTable(), order, after, last).restrictRead(selection);
         }
 
         private UpdateCursor countRows(UpdateCursor updates) {
@@ -162,7 +162,7 @@ record TopRowsNode(
         /** The scan at the bottom of the pipeline. */
         private final class IntervalScan implements Operator {
             @Override
-            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
+            public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
                 return execution.getSource().read(createInterval(previousCutoff, cutoff), timestamp);
             }
 

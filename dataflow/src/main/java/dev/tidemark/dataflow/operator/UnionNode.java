@@ -16,8 +16,8 @@ record UnionNode(List<Node> inputs) implements Node {
                 inputs.stream().map(input -> input.start(execution)).toList();
         return new Operator() {
             @Override
-            public UpdateCursor load(@Nullable List<Row> keys, long timestamp) {
-                return openAll(source -> source.load(keys, timestamp));
+            public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
+                return openAll(source -> source.loadRows(keys, timestamp));
             }
 
             @Override

@@ -23,7 +23,7 @@ public final class MemoryAccount {
     }
 
     /** Throws 53000 if the gateway has no memory to spare, or 54000 if the session alone would take half of the pool. */
-    public void reserve(long bytes) {
+    public void reserveBytes(long bytes) {
         int requiredBlockCount = countBlocks(usedBytes + bytes);
         if (requiredBlockCount > blockCount) {
             if (requiredBlockCount > pool.getCapacity() / 2) {
@@ -38,7 +38,7 @@ public final class MemoryAccount {
         usedBytes += bytes;
     }
 
-    public void release(long bytes) {
+    public void releaseBytes(long bytes) {
         usedBytes -= bytes;
         int requiredBlockCount = countBlocks(usedBytes);
         if (requiredBlockCount < blockCount) {
@@ -48,12 +48,12 @@ public final class MemoryAccount {
     }
 
     /** Counts bytes that were released and are retained again. It never fails; the next reservation covers them. */
-    public void restore(long bytes) {
+    public void restoreBytes(long bytes) {
         usedBytes += bytes;
     }
 
     public void releaseAll() {
-        release(usedBytes);
+        releaseBytes(usedBytes);
     }
 
     private static int countBlocks(long bytes) {

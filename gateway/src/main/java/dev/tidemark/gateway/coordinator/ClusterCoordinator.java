@@ -64,23 +64,23 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public Catalog refreshCatalog(Cancellation cancellation) {
-        return services.views().refresh(cancellation).catalog();
+        return services.views().refreshView(cancellation).catalog();
     }
 
     @Override
     public long readLatestTimestamp(Cancellation cancellation) {
-        return services.views().refresh(cancellation).timestamp();
+        return services.views().refreshView(cancellation).timestamp();
     }
 
     @Override
-    public Transaction begin(TransactionOptions options) {
+    public Transaction beginTransaction(TransactionOptions options) {
         return new ClusterTransaction(services, options);
     }
 
     @Override
     public @Nullable CommitReport changeCatalog(
             Catalog newCatalog, List<Statement> writes, TransactionId id, Cancellation cancellation) {
-        ClusterView view = services.views().refresh(cancellation);
+        ClusterView view = services.views().refreshView(cancellation);
         if (view.catalog().version() + 1 != newCatalog.version()) {
             return null;
         }
@@ -121,7 +121,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         while (true) {
             long timestamp = readLatestTimestamp(cancellation);
             Outcome outcome = OutcomeReader.open(openSource(cancellation), List.of(id), timestamp)
-                    .await()
+                    .awaitOutcomes()
                     .get(id);
             if (outcome != null) {
                 return outcome;
@@ -138,7 +138,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     public List<Outcome> listSessionOutcomes(String sessionId, boolean fence, Cancellation cancellation) {
         if (fence) {
             services.sequencer()
-                    .send(new SequencerRequest.Propose(new ControlRecord.SessionFenced(sessionId)), cancellation);
+                    .sendRequest(
+                            new SequencerRequest.Propose(new ControlRecord.SessionFenced(sessionId)), cancellation);
         }
         return OutcomeReader.readSession(openSource(cancellation), sessionId, readLatestTimestamp(cancellation));
     }

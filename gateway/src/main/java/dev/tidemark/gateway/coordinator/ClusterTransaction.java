@@ -45,8 +45,8 @@ final class ClusterTransaction implements Transaction {
     }
 
     @Override
-    public UpdateCursor query(Statement statement, Cancellation cancellation) {
-        enter(cancellation);
+    public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
+        beginCall(cancellation);
         Catalog catalog = services.views().getView().catalog();
         ExecutablePlan plan = statement.planner().apply(catalog);
         if (plan.readsTables()) {
@@ -67,25 +67,25 @@ final class ClusterTransaction implements Transaction {
                 statement.context(),
                 cancellation,
                 state.getOptions().systemRelations(),
-                sequenceId -> services.sequences().allocate(sequenceId, cancellation));
+                sequenceId -> services.sequences().allocateValue(sequenceId, cancellation));
         return QueryCursor.open(plan, environment, getReadTimestamp());
     }
 
     @Override
-    public void prefetch(List<Statement> statements, Cancellation cancellation) {
-        enter(cancellation);
+    public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {
+        beginCall(cancellation);
         if (resubmission != null) {
             return;
         }
         Workspace current = openWorkspace();
         statements.stream().takeWhile(statement -> statement.input() == null).forEach(current::add);
-        current.getLive().prefetch();
+        current.getLive().prefetchReads();
     }
 
     @Override
-    public StatementResult buffer(
+    public StatementResult bufferWrite(
             Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
-        enter(cancellation);
+        beginCall(cancellation);
         if (resubmission != null) {
             return replayWrite(statement, resubmission);
         }
@@ -94,7 +94,7 @@ final class ClusterTransaction implements Transaction {
         } catch (SqlException e) {
             Outcome outcome = requestId != null && e.getState() == SqlState.UNIQUE_VIOLATION
                     ? OutcomeReader.open(state.getSource(), List.of(requestId), getReadTimestamp())
-                            .await()
+                            .awaitOutcomes()
                             .get(requestId)
                     : null;
             if (outcome == null || !outcome.committed()) {
@@ -124,7 +124,7 @@ final class ClusterTransaction implements Transaction {
         int index = bufferedSteps.size();
         Limits.checkStatementCount(index + 1);
         try {
-            if (!current.holds(index, statement)) {
+            if (!current.hasStatement(index, statement)) {
                 discardAfter(current, index);
                 current.add(statement);
             }
@@ -145,7 +145,7 @@ final class ClusterTransaction implements Transaction {
             throw isPlanStale ? new Workspace.PlanChangedException().toError().toException() : e;
         }
         bufferedSteps.add(new Step(statement, null, false));
-        return Results.copy(live.getStatements().get(index), live.isStaged());
+        return Results.copyResult(live.getStatements().get(index), live.isStaged());
     }
 
     @Override
@@ -167,7 +167,7 @@ final class ClusterTransaction implements Transaction {
 
     @Override
     public CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation) {
-        enter(cancellation);
+        beginCall(cancellation);
         List<Step> allSteps = new ArrayList<>(bufferedSteps);
         allSteps.addAll(steps);
         if (allSteps.isEmpty()) {
@@ -219,7 +219,7 @@ final class ClusterTransaction implements Transaction {
         workspace = null;
     }
 
-    private void enter(Cancellation cancellation) {
+    private void beginCall(Cancellation cancellation) {
         if (fatalError != null) {
             throw fatalError.toException();
         }
@@ -231,7 +231,7 @@ final class ClusterTransaction implements Transaction {
         if (snapshot != null) {
             return services.views().getView().withTimestamp(snapshot.getTimestamp());
         }
-        ClusterView latest = services.views().refresh(state.getCancellation());
+        ClusterView latest = services.views().refreshView(state.getCancellation());
         long timestamp = Objects.requireNonNullElse(state.getOptions().asOfTimestamp(), latest.timestamp());
         if (timestamp > latest.timestamp()) {
             throw new SqlException(
@@ -262,8 +262,8 @@ final class ClusterTransaction implements Transaction {
     private void discardAfter(Workspace current, int statementCount) {
         try {
             if (current.getLive().getStatements().size() > statementCount) {
-                current.truncate(statementCount);
-                current.getLive().evaluate();
+                current.truncateStatements(statementCount);
+                current.getLive().evaluateStatements();
             }
         } catch (SqlException e) {
             fatalError = e.getError();

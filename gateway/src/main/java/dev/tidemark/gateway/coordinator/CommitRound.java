@@ -80,9 +80,9 @@ final class CommitRound {
         }
         while (true) {
             OutcomeReader recordedOutcomes = openRequestOutcomes();
-            live.prefetch();
+            live.prefetchReads();
             // The outcomes are read while the statements are evaluated, which saves nearly every write a round trip.
-            live.evaluate();
+            live.evaluateStatements();
             RoundResult result = replayIfRecorded(recordedOutcomes);
             result = result != null || live.isSmall() ? result : prepareLargeTransaction();
             result = result == null ? attemptCommit() : result;
@@ -122,7 +122,7 @@ final class CommitRound {
             }
             state.setPhase(Progress.Phase.CATCHING_UP);
             catchUpToLatestView();
-            live.evaluate();
+            live.evaluateStatements();
             live.checkStagedKeys();
             long durationNanos = services.platform().getNanos() - catchUpStartNanos;
             hasCaughtUp = live.getError() != null
@@ -184,7 +184,7 @@ final class CommitRound {
                     "could not serialize access: the statement did not catch up with concurrent writes in "
                             + mismatchCount + " attempts");
         }
-        services.views().observe(mismatch.timestamp(), live.getCatalog().version());
+        services.views().observeCommit(mismatch.timestamp(), live.getCatalog().version());
         if (mismatch.retryDelayMicros() == 0) {
             catchUpStartNanos = services.platform().getNanos();
             workspace.moveTo(mismatch.timestamp());
@@ -209,11 +209,11 @@ final class CommitRound {
         Map<TransactionId, Outcome> outcomes;
         try {
             long timestamp = services.sequencer()
-                    .send(new SequencerRequest.Barrier(ids), state.getCancellation())
+                    .sendRequest(new SequencerRequest.Barrier(ids), state.getCancellation())
                     .timestamp();
-            outcomes = OutcomeReader.open(state.getSource(), ids, timestamp).await();
+            outcomes = OutcomeReader.open(state.getSource(), ids, timestamp).awaitOutcomes();
             if (outcomes.isEmpty()
-                    && services.views().refresh(state.getCancellation()).outcomesSince() > live.getTimestamp()) {
+                    && services.views().refreshView(state.getCancellation()).outcomesSince() > live.getTimestamp()) {
                 throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "its outcome is no longer retained");
             }
         } catch (SqlException e) {
@@ -225,7 +225,7 @@ final class CommitRound {
                     .toException();
         }
         if (!outcomes.isEmpty()) {
-            return RecordedOutcomes.replay(workspace, boundaries, outcomes);
+            return RecordedOutcomes.replayOutcomes(workspace, boundaries, outcomes);
         }
         workspace.moveTo(refreshView());
         return null;
@@ -241,7 +241,8 @@ final class CommitRound {
             for (Bytes encoded : folded.outputs()) {
                 StatementOutput output = StatementOutput.decode(encoded);
                 LiveStatement statement = live.getStatements().get(results.size());
-                results.add(live.isStaged() ? Results.take(statement, output) : Results.create(statement, output));
+                results.add(
+                        live.isStaged() ? Results.takeResult(statement, output) : Results.create(statement, output));
             }
         }
         if (live.isStaged()) {
@@ -254,7 +255,7 @@ final class CommitRound {
         }
         if (newCatalog == null) {
             services.views()
-                    .observe(committed.lastTimestamp(), live.getCatalog().version());
+                    .observeCommit(committed.lastTimestamp(), live.getCatalog().version());
         }
         SqlError error = folded == null ? live.getError() : folded.error();
         int committedStatementCount = committed.timestamps().isEmpty()
@@ -269,7 +270,7 @@ final class CommitRound {
     }
 
     private ClusterView refreshView() {
-        ClusterView view = services.views().refresh(state.getCancellation());
+        ClusterView view = services.views().refreshView(state.getCancellation());
         if (newCatalog != null && view.catalog().version() + 1 != newCatalog.version()) {
             throw new Workspace.PlanChangedException();
         }
@@ -288,7 +289,7 @@ final class CommitRound {
     }
 
     private @Nullable RoundResult replayIfRecorded(OutcomeReader reader) {
-        Map<TransactionId, Outcome> outcomes = reader.await();
-        return outcomes.isEmpty() ? null : RecordedOutcomes.replay(workspace, boundaries, outcomes);
+        Map<TransactionId, Outcome> outcomes = reader.awaitOutcomes();
+        return outcomes.isEmpty() ? null : RecordedOutcomes.replayOutcomes(workspace, boundaries, outcomes);
     }
 }

@@ -70,7 +70,7 @@ final class CommitSequence {
                 endIndex = findShorterRoundEnd(unitEnd, endIndex, live.getSucceededCount());
             } catch (Workspace.PlanChangedException e) {
                 if (!mayRestart(started, endIndex)) {
-                    return fail(e.toError(), List.of());
+                    return createFailedResult(e.toError(), List.of());
                 }
                 view = services.views().getView();
             } catch (SqlException e) {
@@ -80,13 +80,13 @@ final class CommitSequence {
                 if (e.getState() == SqlState.UNDEFINED_TABLE) {
                     // Planning errors are results, so this is a worker that has already dropped a table of the plan.
                     if (!mayRestart(started, endIndex)) {
-                        return fail(new Workspace.PlanChangedException().toError(), List.of());
+                        return createFailedResult(new Workspace.PlanChangedException().toError(), List.of());
                     }
-                    view = services.views().refresh(state.getCancellation());
+                    view = services.views().refreshView(state.getCancellation());
                 } else if (e.getState() == SqlState.SNAPSHOT_TOO_OLD && mayRestart(started, endIndex)) {
                     view = services.views().getView();
                 } else if (isSingleUnit || !isSpecificToStatement(e)) {
-                    return fail(
+                    return createFailedResult(
                             e.getError(),
                             isSingleUnit
                                             && live.getSucceededCount()
@@ -165,7 +165,7 @@ final class CommitSequence {
                 .toList();
     }
 
-    private static RoundResult fail(SqlError error, List<StatementResult> results) {
+    private static RoundResult createFailedResult(SqlError error, List<StatementResult> results) {
         return new RoundResult(results, 0, List.of(), error, 0);
     }
 }

@@ -25,7 +25,7 @@ public interface Coordinator {
     /** Returns a timestamp that includes every transaction committed before the call. */
     long readLatestTimestamp(Cancellation cancellation);
 
-    Transaction begin(TransactionOptions options);
+    Transaction beginTransaction(TransactionOptions options);
 
     /**
      * Replaces the catalog, atomically with {@code writes}, which is planned against the catalog before the change.

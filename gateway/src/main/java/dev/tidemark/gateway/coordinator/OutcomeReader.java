@@ -57,7 +57,7 @@ final class OutcomeReader {
     }
 
     /** Returns the outcomes that the ids have. Call it once. */
-    Map<TransactionId, Outcome> await() {
+    Map<TransactionId, Outcome> awaitOutcomes() {
         List<Outcome> recorded = decodeRows(rows);
         if (recorded.isEmpty()) {
             return Map.of();

@@ -26,7 +26,7 @@ final class QueryCursor implements UpdateCursor {
     static UpdateCursor open(ExecutablePlan plan, Environment environment, long timestamp) {
         Dataflow dataflow = plan.getDataflow().start(environment, DataflowPlan.Mode.ONE_SHOT);
         try {
-            return ResultOrdering.finish(
+            return ResultOrdering.sortAndProject(
                     new QueryCursor(dataflow, dataflow.hydrate(timestamp)), (StatementPlan.Query) plan.getPlan());
         } catch (RuntimeException e) {
             dataflow.close();

@@ -22,7 +22,8 @@ final class RecordedOutcomes {
     private RecordedOutcomes() {}
 
     /** Returns the result of the leading transactions that are committed. {@code outcomes} must not be empty. */
-    static RoundResult replay(Workspace workspace, List<Boundary> boundaries, Map<TransactionId, Outcome> outcomes) {
+    static RoundResult replayOutcomes(
+            Workspace workspace, List<Boundary> boundaries, Map<TransactionId, Outcome> outcomes) {
         List<LiveStatement> statements = workspace.getLive().getStatements();
         List<StatementResult> results = new ArrayList<>();
         List<Long> timestamps = new ArrayList<>();
@@ -32,7 +33,7 @@ final class RecordedOutcomes {
                 break;
             }
             if (outcome.outputs().size() != boundary.endIndex() - results.size()) {
-                throw refuse(outcome, OTHER_STATEMENTS);
+                throw createRefusal(outcome, OTHER_STATEMENTS);
             }
             outcome.outputs()
                     .forEach(output ->
@@ -45,7 +46,7 @@ final class RecordedOutcomes {
                     .filter(Objects::nonNull)
                     .findFirst()
                     .orElseThrow();
-            throw refuse(
+            throw createRefusal(
                     outcome,
                     outcome.committed() ? OTHER_STATEMENTS : "was reported as not_committed and can never commit");
         }
@@ -55,7 +56,7 @@ final class RecordedOutcomes {
     /** Returns the recorded result of the statement at {@code index} in the committed transaction of {@code outcome}. */
     static StatementResult replayStatement(LiveStatement statement, Outcome outcome, int index) {
         if (index >= outcome.outputs().size()) {
-            throw refuse(outcome, OTHER_STATEMENTS);
+            throw createRefusal(outcome, OTHER_STATEMENTS);
         }
         return createResult(null, statement, outcome, outcome.outputs().get(index));
     }
@@ -66,7 +67,7 @@ final class RecordedOutcomes {
         if (plan == null
                 || plan.getResultTypeHash() != output.resultTypeHash()
                 || statement.isQuery() != output.isQuery()) {
-            throw refuse(
+            throw createRefusal(
                     outcome,
                     "is already committed at timestamp " + outcome.timestamp()
                             + " by a statement with other result columns");
@@ -77,10 +78,10 @@ final class RecordedOutcomes {
         Stage stage = workspace == null ? null : workspace.getStage();
         if (workspace != null && stage != null && stage.getId() == outcome.stageId()) {
             workspace.markStageCommitted();
-            return Results.take(statement, output);
+            return Results.takeResult(statement, output);
         }
         if (output.rowCount() > 0 && statement.returnsRows()) {
-            throw refuse(
+            throw createRefusal(
                     outcome,
                     "is already committed at timestamp " + outcome.timestamp() + " with " + outcome.getRowCount()
                             + " rows, but its result rows were too many to retain");
@@ -90,7 +91,7 @@ final class RecordedOutcomes {
                 new StatementOutput(output.rowCount(), List.of(), output.isQuery(), output.resultTypeHash()));
     }
 
-    private static SqlException refuse(Outcome outcome, String reason) {
+    private static SqlException createRefusal(Outcome outcome, String reason) {
         return SqlError.of(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "request id \"" + outcome.id().getKeyColumns().get(0) + "\" " + reason)

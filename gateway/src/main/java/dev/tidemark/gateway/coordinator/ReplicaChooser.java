@@ -37,7 +37,7 @@ final class ReplicaChooser {
      * Returns the best of {@code replicas} that is not in {@code excludedNodeIds}, or -1. Calls with the same {@code
      * rotation} agree among partitions that have the same replicas, so that one request can cover them.
      */
-    int choose(List<Integer> replicas, Set<Integer> excludedNodeIds, int rotation, boolean preferLocal) {
+    int chooseReplica(List<Integer> replicas, Set<Integer> excludedNodeIds, int rotation, boolean preferLocal) {
         int bestNodeId = -1;
         long bestScore = Long.MIN_VALUE;
         for (int nodeId : replicas) {
@@ -53,7 +53,7 @@ final class ReplicaChooser {
     }
 
     /** Avoids {@code nodeId} for a short time, because it failed or was slower than another replica. */
-    void suspect(int nodeId) {
+    void markSuspect(int nodeId) {
         suspicionEndNanos.put(nodeId, platform.getNanos() + SUSPICION_NANOS);
     }
 

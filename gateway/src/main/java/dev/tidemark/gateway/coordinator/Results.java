@@ -18,23 +18,23 @@ final class Results {
 
     /** Returns the result that {@code output} describes completely. */
     static StatementResult create(LiveStatement statement, StatementOutput output) {
-        return finish(statement, output.rowCount(), UpdateCursor.of(output.rows()));
+        return createResult(statement, output.rowCount(), UpdateCursor.of(output.rows()));
     }
 
     /** Returns the result of a buffered statement. Rows that are in memory stay, for the outcome of the transaction. */
-    static StatementResult copy(LiveStatement statement, boolean isStaged) {
+    static StatementResult copyResult(LiveStatement statement, boolean isStaged) {
         return isStaged
-                ? take(statement, null)
+                ? takeResult(statement, null)
                 : create(statement, statement.getEffect().output());
     }
 
     /** Returns the result of a statement that holds its own rows, with the corrections in {@code output}, if any. */
-    static StatementResult take(LiveStatement statement, @Nullable StatementOutput output) {
+    static StatementResult takeResult(LiveStatement statement, @Nullable StatementOutput output) {
         ResultRows rows = statement.takeRows();
         if (output != null) {
             output.rows().forEach(update -> rows.add(update.row(), update.diff()));
         }
-        return finish(statement, output == null ? statement.getRowCount() : output.rowCount(), rows.openCursor());
+        return createResult(statement, output == null ? statement.getRowCount() : output.rowCount(), rows.openCursor());
     }
 
     /** Returns the results of the statements of {@code live} that succeed at its current timestamp. */
@@ -42,16 +42,16 @@ final class Results {
         List<StatementResult> results = new ArrayList<>(live.getSucceededCount());
         live.getStatements()
                 .subList(0, live.getSucceededCount())
-                .forEach(statement -> results.add(take(statement, null)));
+                .forEach(statement -> results.add(takeResult(statement, null)));
         return results;
     }
 
-    private static StatementResult finish(LiveStatement statement, long rowCount, UpdateCursor rows) {
+    private static StatementResult createResult(LiveStatement statement, long rowCount, UpdateCursor rows) {
         ExecutablePlan plan = statement.getPlan();
         return new StatementResult(
                 rowCount,
                 plan != null && plan.getPlan() instanceof StatementPlan.Query query
-                        ? ResultOrdering.finish(rows, query)
+                        ? ResultOrdering.sortAndProject(rows, query)
                         : rows);
     }
 }

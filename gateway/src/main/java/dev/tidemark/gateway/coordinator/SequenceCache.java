@@ -23,14 +23,14 @@ final class SequenceCache {
         this.sequencer = sequencer;
     }
 
-    long allocate(int sequenceId, Cancellation cancellation) {
+    long allocateValue(int sequenceId, Cancellation cancellation) {
         Block block = blocks.computeIfAbsent(sequenceId, _ -> new Block());
         synchronized (block) {
             if (block.nextValue == block.endValue) {
                 boolean isBusy = block.size > 0 && platform.getNanos() - block.startNanos < BUSY_BLOCK_NANOS;
                 block.size = Math.clamp(isBusy ? block.size * 2L : block.size / 2, MIN_BLOCK_SIZE, MAX_BLOCK_SIZE);
                 block.nextValue = sequencer
-                        .send(new SequencerRequest.AllocateSequence(sequenceId, block.size), cancellation)
+                        .sendRequest(new SequencerRequest.AllocateSequence(sequenceId, block.size), cancellation)
                         .value();
                 block.endValue = block.nextValue + block.size;
                 block.startNanos = platform.getNanos();

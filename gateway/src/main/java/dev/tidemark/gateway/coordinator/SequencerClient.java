@@ -50,7 +50,7 @@ final class SequencerClient {
     }
 
     /** Sends a request that is safe to repeat until it takes effect. */
-    SequencerResponse.Done send(SequencerRequest request, Cancellation cancellation) {
+    SequencerResponse.Done sendRequest(SequencerRequest request, Cancellation cancellation) {
         return finishCall(startCall(request), request, cancellation);
     }
 

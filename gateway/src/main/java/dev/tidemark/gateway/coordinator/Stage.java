@@ -81,7 +81,7 @@ final class Stage {
         chunkBytes = services.limits().chunkBytes();
         buffers = new ChunkBuffers(partitionCount, chunkBytes);
         id = sequencer
-                .send(new SequencerRequest.OpenStage(services.instanceId()), cancellation.get())
+                .sendRequest(new SequencerRequest.OpenStage(services.instanceId()), cancellation.get())
                 .timestamp();
     }
 
@@ -104,7 +104,7 @@ final class Stage {
         }
         SequencerRequest.ChunkData chunk = buffers.add(update);
         if (chunk != null) {
-            send(List.of(chunk));
+            sendChunks(List.of(chunk));
         }
     }
 
@@ -118,7 +118,7 @@ final class Stage {
                 .forEach(chunk -> newKeyPartitions.add(chunk.partition()));
         unvalidatedKeys.clear();
         validatedTimestamp = 0;
-        buffers.addChanges(changes, chunk -> send(List.of(chunk)));
+        buffers.addChanges(changes, chunk -> sendChunks(List.of(chunk)));
     }
 
     /** Returns reads that cover every key that the stage inserts. */
@@ -128,11 +128,11 @@ final class Stage {
 
     /** Returns the 23505 error that committing right after {@code timestamp} would cause, if any. */
     @Nullable
-    SqlError validate(ClusterSource source, long timestamp) {
+    SqlError validateChanges(ClusterSource source, long timestamp) {
         if (newKeyTables.isEmpty()) {
             return null;
         }
-        flush(0);
+        flushChunks(0);
         for (TableDefinition table : newKeyTables.values()) {
             Update duplicate = source.validateStage(
                     newKeyPartitions,
@@ -155,7 +155,7 @@ final class Stage {
 
     /** Flushes, and waits until the workers have sorted the chunks, so that the commit does not stall their frontiers. */
     void prepareCommit() {
-        flush();
+        flushChunks();
         if (unpreparedBytes <= (long) MAX_UNPREPARED_CHUNK_COUNT * chunkBytes) {
             return;
         }
@@ -169,7 +169,7 @@ final class Stage {
     }
 
     CommitRequest.StageCommit createCommit() {
-        flush();
+        flushChunks();
         return new CommitRequest.StageCommit(id, chunkCount, buffers.getKeyBounds(), buffers.copyChunks());
     }
 
@@ -184,21 +184,21 @@ final class Stage {
     }
 
     /** Waits until all but the last few updates are in the log. Those travel in the commit request, which saves a round. */
-    private void flush() {
-        flush(chunkBytes / 2);
+    private void flushChunks() {
+        flushChunks(chunkBytes / 2);
     }
 
-    private void flush(int maxBufferedBytes) {
+    private void flushChunks(int maxBufferedBytes) {
         if (buffers.getBufferedBytes() > maxBufferedBytes) {
             List<SequencerRequest.ChunkData> chunks = buffers.copyChunks();
             int chunksPerRequest = (int) Math.max(1, (long) chunkBytes * chunks.size() / buffers.getBufferedBytes());
             buffers.clear();
-            Lists.partition(chunks, chunksPerRequest).forEach(this::send);
+            Lists.partition(chunks, chunksPerRequest).forEach(this::sendChunks);
         }
         awaitChunks(0);
     }
 
-    private void send(List<SequencerRequest.ChunkData> chunks) {
+    private void sendChunks(List<SequencerRequest.ChunkData> chunks) {
         long byteCount =
                 chunks.stream().mapToLong(chunk -> chunk.updates().getLength()).sum();
         waitForThrottle(byteCount);

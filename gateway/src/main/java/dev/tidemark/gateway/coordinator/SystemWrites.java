@@ -35,8 +35,8 @@ public final class SystemWrites {
         List<Step> steps = statements.stream()
                 .map(statement -> new Step(statement, null, false))
                 .toList();
-        try (Transaction transaction =
-                coordinator.begin(new TransactionOptions(null, null, Long.MAX_VALUE, false, (_, _) -> List.of()))) {
+        try (Transaction transaction = coordinator.beginTransaction(
+                new TransactionOptions(null, null, Long.MAX_VALUE, false, (_, _) -> List.of()))) {
             CommitReport report = transaction.commit(steps, id, cancellation);
             report.results().forEach(result -> result.rows().close());
             if (report.error() != null) {

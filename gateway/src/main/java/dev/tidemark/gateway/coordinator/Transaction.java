@@ -17,7 +17,7 @@ public interface Transaction extends AutoCloseable {
      *
      * @return the rows in order; a diff above 1 repeats its row. The cursor may outlive a commit, until {@link #close}.
      */
-    UpdateCursor query(Statement statement, Cancellation cancellation);
+    UpdateCursor executeQuery(Statement statement, Cancellation cancellation);
 
     /**
      * Evaluates and buffers a blind write whose result is needed before the commit. Throws its error, if any.
@@ -25,7 +25,8 @@ public interface Transaction extends AutoCloseable {
      * @param requestId the id that the transaction is expected to commit under. If that has committed and the write collides
      *     with an existing key, this and the later writes return their recorded results, and the commit writes nothing.
      */
-    StatementResult buffer(Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation);
+    StatementResult bufferWrite(
+            Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation);
 
     /**
      * Commits the buffered writes followed by {@code steps}, in one replication round. Each statement sees the earlier
@@ -37,8 +38,8 @@ public interface Transaction extends AutoCloseable {
      */
     CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation);
 
-    /** Checks the keys of blind writes in one round, before the caller passes each of them to {@link #buffer} in order. */
-    void prefetch(List<Statement> statements, Cancellation cancellation);
+    /** Checks the keys of blind writes in one round, before the caller passes each of them to {@link #bufferWrite} in order. */
+    void prefetchKeys(List<Statement> statements, Cancellation cancellation);
 
     /** Ends a transaction, but not a unit of commit, with the last buffered write. */
     void endBufferedTransaction(TransactionId id);

@@ -47,7 +47,7 @@ final class ViewTracker implements AutoCloseable {
     }
 
     /** Returns a view that includes everything committed before the call. */
-    ClusterView refresh(Cancellation cancellation) {
+    ClusterView refreshView(Cancellation cancellation) {
         return new RetryPolicy(platform, cancellation).repeatUntilAnswered(this::startRefresh);
     }
 
@@ -57,7 +57,7 @@ final class ViewTracker implements AutoCloseable {
     }
 
     /** Notes that {@code timestamp} is committed, and that the catalog had {@code catalogVersion} at it. */
-    void observe(long timestamp, long catalogVersion) {
+    void observeCommit(long timestamp, long catalogVersion) {
         view.updateAndGet(known -> timestamp > known.timestamp()
                         && catalogVersion == known.catalog().version()
                 ? known.withTimestamp(timestamp)
@@ -88,7 +88,7 @@ final class ViewTracker implements AutoCloseable {
         SequencerProtocol.StateRequest request = new SequencerProtocol.StateRequest(
                 known.catalog().version(), known.topology().version());
         leader.call(SequencerProtocol.GET_STATE, request, CALL_TIMEOUT_MILLIS).whenComplete((response, failure) -> {
-            ClusterView latest = failure == null ? install(known, response) : known;
+            ClusterView latest = failure == null ? installView(known, response) : known;
             CompletableFuture<ClusterView> next;
             synchronized (this) {
                 next = nextRefresh;
@@ -106,7 +106,7 @@ final class ViewTracker implements AutoCloseable {
         });
     }
 
-    private ClusterView install(ClusterView known, SequencerProtocol.StateResponse response) {
+    private ClusterView installView(ClusterView known, SequencerProtocol.StateResponse response) {
         ClusterView received = new ClusterView(
                 response.timestamp(),
                 Objects.requireNonNullElse(response.catalog(), known.catalog()),

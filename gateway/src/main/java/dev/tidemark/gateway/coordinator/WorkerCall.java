@@ -74,7 +74,7 @@ final class WorkerCall {
         rotation = (int) context.platform().generateRandom();
         this.isBulk = isBulk;
         partitions.forEach(partition -> pages.put(partition, new Page(new PartitionCursor(partition, Bytes.EMPTY))));
-        dispatch(List.copyOf(pages.values()));
+        dispatchPages(List.copyOf(pages.values()));
     }
 
     /** Blocks for the next response, and returns null after the last. The pages that follow it are already requested. */
@@ -85,10 +85,10 @@ final class WorkerCall {
                 hedgeSlowPages();
             } else if (attempt.response instanceof WorkerProtocol.Rows rows
                     && attempt.pages.stream().allMatch(this::isCurrent)) {
-                accept(attempt, rows);
+                acceptRows(attempt, rows);
                 return rows;
             } else {
-                retry(attempt);
+                retryAttempt(attempt);
             }
         }
         return null;
@@ -102,25 +102,25 @@ final class WorkerCall {
         return finishedAttempts.poll(Math.min(hedgeNanos - context.platform().getNanos(), CANCELLATION_POLL_NANOS));
     }
 
-    private void accept(Attempt attempt, WorkerProtocol.Rows rows) {
+    private void acceptRows(Attempt attempt, WorkerProtocol.Rows rows) {
         if (!isBulk) {
             context.chooser().recordLatency(attempt.endNanos - attempt.startNanos);
         }
         for (Page page : attempt.pages) {
             pages.remove(page.cursor.partition());
             if (page.firstNodeId != attempt.nodeId) {
-                context.chooser().suspect(page.firstNodeId);
+                context.chooser().markSuspect(page.firstNodeId);
             }
         }
         if (!rows.unfinished().isEmpty()) {
             isBulk = true;
             List<Page> nextPages = rows.unfinished().stream().map(Page::new).toList();
             nextPages.forEach(page -> pages.put(page.cursor.partition(), page));
-            dispatch(nextPages);
+            dispatchPages(nextPages);
         }
     }
 
-    private void retry(Attempt attempt) {
+    private void retryAttempt(Attempt attempt) {
         List<Page> waitingPages = attempt.pages.stream().filter(this::isCurrent).toList();
         if (attempt.failure instanceof SqlException error
                 && !error.getState().isRetryable()
@@ -128,7 +128,7 @@ final class WorkerCall {
             throw error;
         }
         if (attempt.failure != null) {
-            context.chooser().suspect(attempt.nodeId);
+            context.chooser().markSuspect(attempt.nodeId);
         }
         for (Page page : waitingPages) {
             page.pendingNodeIds.remove(attempt.nodeId);
@@ -142,7 +142,7 @@ final class WorkerCall {
         idlePages.stream()
                 .filter(page -> page.failedNodeIds.containsAll(getReplicas(page)))
                 .forEach(this::waitForReplicas);
-        dispatch(idlePages);
+        dispatchPages(idlePages);
     }
 
     /** Lets a page that every replica has failed try them all again. */
@@ -169,16 +169,17 @@ final class WorkerCall {
                     .toList();
             // A replica that was only briefly unable to answer must not wait for the timeout of one that is paused.
             slowPages.forEach(page -> page.failedNodeIds.retainAll(page.incapableNodeIds));
-            dispatch(slowPages);
+            dispatchPages(slowPages);
         }
     }
 
-    private void dispatch(List<Page> pendingPages) {
+    private void dispatchPages(List<Page> pendingPages) {
         long nowNanos = context.platform().getNanos();
         Map<Integer, List<Page>> pagesByNode = new HashMap<>();
         for (Page page : pendingPages) {
             int pageRotation = isBulk ? rotation + page.cursor.partition() : rotation;
-            int nodeId = context.chooser().choose(getReplicas(page), page.getExcludedNodeIds(), pageRotation, !isBulk);
+            int nodeId = context.chooser()
+                    .chooseReplica(getReplicas(page), page.getExcludedNodeIds(), pageRotation, !isBulk);
             if (nodeId >= 0) {
                 page.recordSend(nodeId, nowNanos);
                 pagesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(page);

@@ -92,12 +92,12 @@ final class Workspace implements TransactionHost, AutoCloseable {
         }
     }
 
-    boolean holds(int index, Statement statement) {
+    boolean hasStatement(int index, Statement statement) {
         return index < statements.size() && statements.get(index) == statement;
     }
 
-    void truncate(int statementCount) {
-        live.truncate(statementCount);
+    void truncateStatements(int statementCount) {
+        live.truncateStatements(statementCount);
         statements.subList(statementCount, statements.size()).clear();
     }
 
@@ -115,7 +115,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
             for (ReadSpec spec : getValidatedReads()) {
                 requireUnchanged(spec, timestamp);
             }
-            live.advance(timestamp);
+            live.advanceTimestamp(timestamp);
             hold.moveTo(timestamp);
         }
     }
@@ -161,7 +161,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     @Override
-    public void stage(TableUpdate update) {
+    public void stageUpdate(TableUpdate update) {
         openStage().add(update, live.getCatalog());
     }
 
@@ -180,12 +180,12 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     @Override
     public @Nullable SqlError validateStage(long timestamp) {
-        return openStage().validate(state.getSource(), timestamp);
+        return openStage().validateChanges(state.getSource(), timestamp);
     }
 
     @Override
     public long allocateSequenceValue(int sequenceId) {
-        return services.sequences().allocate(sequenceId, getCancellation());
+        return services.sequences().allocateValue(sequenceId, getCancellation());
     }
 
     @Override
@@ -207,7 +207,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private void dropStage(long stageId) {
         SequencerRequest request = new SequencerRequest.Propose(new ControlRecord.StageDropped(stageId));
         try {
-            services.sequencer().send(request, services.shutdown());
+            services.sequencer().sendRequest(request, services.shutdown());
         } catch (SqlException e) {
             if (!services.shutdown().isCancelled()) {
                 services.platform().runInBackground(() -> dropStage(stageId));

@@ -42,17 +42,17 @@ final class CopyInput implements ClientInput {
     }
 
     /** Receives data until its end or the prefetch limit, and returns its size. The caller accounts for it from then on. */
-    long prefetch(MemoryAccount memory) {
+    long prefetchData(MemoryAccount memory) {
         long reservedBytes = 0;
         try {
             for (byte[] chunk; reservedBytes < MAX_PREFETCH_BYTES && (chunk = receiveChunk()) != null; ) {
-                memory.reserve(chunk.length + CHUNK_OVERHEAD_BYTES);
+                memory.reserveBytes(chunk.length + CHUNK_OVERHEAD_BYTES);
                 reservedBytes += chunk.length + CHUNK_OVERHEAD_BYTES;
                 chunks.add(chunk);
             }
             return reservedBytes;
         } finally {
-            memory.release(reservedBytes);
+            memory.releaseBytes(reservedBytes);
         }
     }
 

@@ -80,7 +80,7 @@ final class QueryProtocol {
 
     void handleBind(FrontendMessage.Bind bind) {
         PreparedStatement statement = store.getStatement(bind.statementName());
-        preparer.revalidate(statement);
+        preparer.revalidatePlan(statement);
         Row parameters = preparer.decodeParameters(statement, bind);
         store.addPortal(
                 bind.portalName(),
@@ -106,7 +106,7 @@ final class QueryProtocol {
     }
 
     private @Nullable List<ResultColumn> pinColumns(PreparedStatement statement) {
-        preparer.revalidate(statement);
+        preparer.revalidatePlan(statement);
         return statement.pinColumns();
     }
 
@@ -129,7 +129,7 @@ final class QueryProtocol {
             return new Portal(statement, parameters, formats, inputBytes);
         }
         PreparedStatement named = resolveExecute(statement);
-        preparer.revalidate(named);
+        preparer.revalidatePlan(named);
         StatementContext context = new StatementContext(
                 parameters,
                 SessionActivity.getNowMicros(),

@@ -192,7 +192,7 @@ final class StatementExecutor {
         resources.writer().getOutput().flush();
         CopyInput input = new CopyInput(reader, format, resources.activity());
 
-        long inputBytes = input.prefetch(resources.memory());
+        long inputBytes = input.prefetchData(resources.memory());
         machine.submitWrite(
                 StatementKind.BLIND_WRITE,
                 List.of(createStatement(portal, 0, context, input)),

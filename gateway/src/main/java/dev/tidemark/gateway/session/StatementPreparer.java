@@ -76,13 +76,13 @@ final class StatementPreparer {
             executor.accept(single, true);
             return;
         }
-        resources.memory().reserve(estimate.parseTreeBytes());
+        resources.memory().reserveBytes(estimate.parseTreeBytes());
         try {
             for (int index = 0; index < statements.size(); index++) {
                 executor.accept(prepareStatement(statements.get(index), List.of()), index == statements.size() - 1);
             }
         } finally {
-            resources.memory().release(estimate.parseTreeBytes());
+            resources.memory().releaseBytes(estimate.parseTreeBytes());
         }
     }
 
@@ -151,7 +151,7 @@ final class StatementPreparer {
     }
 
     /** Brings the plan of {@code statement} up to the gateway's catalog. */
-    CompiledStatement revalidate(PreparedStatement statement) {
+    CompiledStatement revalidatePlan(PreparedStatement statement) {
         checkAllowed(statement.getLastPlan().parsed());
         return planWithFreshCatalog(statement::getPlan);
     }

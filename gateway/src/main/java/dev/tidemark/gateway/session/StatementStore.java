@@ -57,15 +57,15 @@ final class StatementStore {
     private void replaceStatement(String name, @Nullable PreparedStatement statement) {
         PreparedStatement previous = statements.get(name);
         machine.addUndoAction(() -> {
-            memory.restore(measureStatement(name, previous));
+            memory.restoreBytes(measureStatement(name, previous));
             putStatement(name, previous);
         });
-        memory.reserve(measureStatement(name, statement));
+        memory.reserveBytes(measureStatement(name, statement));
         putStatement(name, statement);
     }
 
     private void putStatement(String name, @Nullable PreparedStatement statement) {
-        memory.release(
+        memory.releaseBytes(
                 measureStatement(name, statement == null ? statements.remove(name) : statements.put(name, statement)));
     }
 
@@ -90,7 +90,7 @@ final class StatementStore {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_PORTAL_COUNT + " portals");
         }
-        memory.reserve(portal.getRetainedBytes());
+        memory.reserveBytes(portal.getRetainedBytes());
         portals.put(name, portal);
     }
 
@@ -116,7 +116,7 @@ final class StatementStore {
     }
 
     private void discardPortal(Portal portal) {
-        memory.release(portal.getRetainedBytes());
+        memory.releaseBytes(portal.getRetainedBytes());
         portal.close();
     }
 }

@@ -41,7 +41,7 @@ final class OpenTransaction {
         this.resources = resources;
         this.transaction = resources
                 .coordinator()
-                .begin(new TransactionOptions(
+                .beginTransaction(new TransactionOptions(
                         asOfTimestamp,
                         resources.settings().getValues().replicaIndex(),
                         resources.settings().getCommitTimestamp(),
@@ -57,7 +57,7 @@ final class OpenTransaction {
     StatementResult runQuery(Statement statement) {
         return runAdmitted(Phase.READING, selectQueryPool(statement), () -> {
             try {
-                UpdateCursor rows = transaction.query(statement, getCancellation());
+                UpdateCursor rows = transaction.executeQuery(statement, getCancellation());
                 return retainResult(new StatementResult(
                         0, ReadAheadCursor.open(rows, resources.admission().largeResults(), getCancellation())));
             } finally {
@@ -82,22 +82,22 @@ final class OpenTransaction {
     }
 
     /** Probes the keys of several blind writes in one round, before each is buffered. */
-    void prefetch(List<Statement> statements) {
+    void prefetchKeys(List<Statement> statements) {
         runAdmitted(Phase.BUFFERING, resources.admission().statements(), () -> {
-            transaction.prefetch(statements, getCancellation());
+            transaction.prefetchKeys(statements, getCancellation());
             return statements;
         });
     }
 
     /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
-    StatementResult buffer(Statement statement, long statementBytes) {
+    StatementResult bufferWrite(Statement statement, long statementBytes) {
         StatementResult result = runAdmitted(
                 Phase.BUFFERING,
                 selectWritePool(statement),
-                () -> transaction.buffer(statement, resources.settings().peekRequestId(), getCancellation()));
+                () -> transaction.bufferWrite(statement, resources.settings().peekRequestId(), getCancellation()));
         bufferedCount++;
         bufferedBytes += statementBytes;
-        resources.memory().restore(statementBytes);
+        resources.memory().restoreBytes(statementBytes);
         return retainResult(result);
     }
 
@@ -142,7 +142,7 @@ final class OpenTransaction {
     void release() {
         if (--referenceCount == 0) {
             transaction.close();
-            resources.memory().release(bufferedBytes);
+            resources.memory().releaseBytes(bufferedBytes);
         }
     }
 

@@ -29,7 +29,7 @@ final class StatementQueue {
 
     void add(int number, StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
         long bytes = STATEMENT_OVERHEAD_BYTES + inputBytes + output.getDeferredBytes();
-        memory.reserve(bytes);
+        memory.reserveBytes(bytes);
         statements.add(
                 new QueuedStatement(number, kind, parts, receiver, output.takeDeferred(), bytes, new ArrayList<>()));
         output.startDeferring();
@@ -43,7 +43,7 @@ final class StatementQueue {
     /** Registers what reverts the current message, in case a statement before it turns out to fail. */
     void addUndoAction(Runnable action) {
         if (!statements.isEmpty()) {
-            memory.reserve(STATEMENT_OVERHEAD_BYTES);
+            memory.reserveBytes(STATEMENT_OVERHEAD_BYTES);
             retainedBytes += STATEMENT_OVERHEAD_BYTES;
             statements.getLast().undoActions().add(action);
         }
@@ -108,7 +108,7 @@ final class StatementQueue {
             writeCount -= statement.kind() == StatementKind.QUERY ? 0 : 1;
         }
         removed.clear();
-        memory.release(bytes);
+        memory.releaseBytes(bytes);
         retainedBytes -= bytes;
         readDependentPrefixLength = Math.max(0, readDependentPrefixLength - count);
     }

@@ -83,19 +83,19 @@ final class StatementRunner {
             QueuedStatement queued = statements.get(index);
             if (index == 0 && statements.size() > 1 && queue.hasWrites()) {
                 getTransaction()
-                        .prefetch(Lists.transform(
+                        .prefetchKeys(Lists.transform(
                                 statements, statement -> statement.parts().getFirst()));
             }
             // A TRUNCATE has one part for each table, and no result but its tag.
             for (Statement part : queued.parts().subList(0, queued.parts().size() - 1)) {
-                getTransaction().buffer(part, 0).rows().close();
+                getTransaction().bufferWrite(part, 0).rows().close();
             }
             Statement statement = queued.parts().getLast();
             queued.receiver()
                     .receiveResult(
                             queued.kind() == StatementKind.QUERY
                                     ? runQuery(statement)
-                                    : getTransaction().buffer(statement, queued.getBufferedBytes()),
+                                    : getTransaction().bufferWrite(statement, queued.getBufferedBytes()),
                             null);
         });
     }

@@ -107,7 +107,7 @@ public final class TransactionMachine {
             runner.closeTransaction();
             history.endTransaction(history.getStatementCount() - 1);
         }
-        enqueue(kind, parts, inputBytes, receiver);
+        enqueueStatement(kind, parts, inputBytes, receiver);
         if (state != State.ATOMIC && queue.getRetainedBytes() > MAX_QUEUED_BYTES) {
             answerQueue();
         } else if (readDependent && (queue.getSize() >= MAX_ROUND_STATEMENTS || settings.hasLocalValues())) {
@@ -129,7 +129,7 @@ public final class TransactionMachine {
             ResultReceiver receiver) {
         boolean alone = lastInPipeline && queue.getSize() == 0;
         if (state == State.ATOMIC && asOfTimestamp == null && !alone) {
-            enqueue(StatementKind.QUERY, List.of(statement), inputBytes, receiver);
+            enqueueStatement(StatementKind.QUERY, List.of(statement), inputBytes, receiver);
             return;
         }
         demandResults("AS OF");
@@ -139,7 +139,7 @@ public final class TransactionMachine {
                 independent ? runner.runSingleQuery(statement, asOfTimestamp) : runner.runQuery(statement), null);
     }
 
-    private void enqueue(StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
+    private void enqueueStatement(StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
         Limits.checkStatementCount(queue.getSize() + runner.getBufferedCount() + 1);
         queue.add(history.getStatementCount(), kind, parts, inputBytes, receiver);
     }

@@ -61,7 +61,7 @@ public final class MessageReader {
 
     /** Blocks for the next message. {@code interruptCheck} runs before each wait, and throws to end it. */
     public FrontendMessage readMessage(Runnable interruptCheck) {
-        memory.release(handledMessageBytes);
+        memory.releaseBytes(handledMessageBytes);
         handledMessageBytes = 0;
         while (bytesToSkip > 0) {
             awaitBytes(1, interruptCheck);
@@ -135,7 +135,7 @@ public final class MessageReader {
                     "message of %d bytes exceeds the limit of %d bytes".formatted(length, maxMessageBytes));
         }
         if (length > MemoryAccount.BLOCK_BYTES && reservedBytes == 0) {
-            memory.reserve(length);
+            memory.reserveBytes(length);
             reservedBytes = length;
         }
     }

@@ -73,7 +73,7 @@ final class RequestRecorder implements Transport, LeaderCaller {
         for (long millis = 0; millis < durationMillis; millis++) {
             timestampsByMillisecond.add(sequencer.getLastTimestamp());
             requestsByMillisecond.add(new ArrayList<>());
-            services.views().refresh(new Cancellation());
+            services.views().refreshView(new Cancellation());
             List<FreightMix.Kind> arrivals = new ArrayList<>();
             for (FreightMix.Kind kind : kinds) {
                 long count = (millis + 1) * kind.ratePerSecond / 1000 - millis * kind.ratePerSecond / 1000;
@@ -111,10 +111,10 @@ final class RequestRecorder implements Transport, LeaderCaller {
                 .getLast()
                 .add(SequencerProtocol.SUBMIT.requestCodec().encode(submission));
         CompletableFuture<SequencerResponse> response = new CompletableFuture<>();
-        sequencer.submit(submission, response);
+        sequencer.submitRequest(submission, response);
         for (Batch batch = sequencer.pollBatch(); batch != null; batch = sequencer.pollBatch()) {
             store.apply(batch.entry(), initialState.catalog());
-            batch.complete(new AppendResult.Committed());
+            batch.completeRequests(new AppendResult.Committed());
         }
         return (CompletableFuture<R>) response;
     }

@@ -91,10 +91,10 @@ final class SequencerBenchmark {
     private static long orderRequests(Sequencer sequencer, List<SequencerRequest> requests) {
         long logBytes = 0;
         for (SequencerRequest request : requests) {
-            sequencer.submit(request, new CompletableFuture<>());
+            sequencer.submitRequest(request, new CompletableFuture<>());
             logBytes += request instanceof SequencerRequest.AppendChunk ? takeEntries(sequencer) : 0;
         }
-        sequencer.tick();
+        sequencer.expireReservations();
         return logBytes + takeEntries(sequencer);
     }
 

@@ -86,7 +86,7 @@ final class SimulatedClient {
     }
 
     CommitReport executeWrite(String sql, TransactionId id) {
-        try (Transaction transaction = coordinator.begin(OPTIONS)) {
+        try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
             return transaction.commit(List.of(new Step(createStatement(sql), id, true)), id, new Cancellation());
         }
     }
@@ -96,16 +96,16 @@ final class SimulatedClient {
         List<Step> steps = statements.stream()
                 .map(sql -> new Step(createStatement(sql), isSplit ? createId(false) : null, isSplit))
                 .toList();
-        try (Transaction transaction = coordinator.begin(OPTIONS)) {
+        try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
             return transaction.commit(steps, createId(false), new Cancellation());
         }
     }
 
     /** Returns an open transaction that holds the blind write {@code sql}. */
     Transaction bufferWrite(String sql) {
-        Transaction transaction = coordinator.begin(OPTIONS);
+        Transaction transaction = coordinator.beginTransaction(OPTIONS);
         transaction
-                .buffer(createStatement(sql), null, new Cancellation())
+                .bufferWrite(createStatement(sql), null, new Cancellation())
                 .rows()
                 .close();
         return transaction;
@@ -126,7 +126,7 @@ final class SimulatedClient {
         long startTimestamp = history.getLatestTimestamp();
         boolean isExplicit = platform.drawChance(0.15);
         List<Operation> operations = new ArrayList<>();
-        try (Transaction transaction = coordinator.begin(OPTIONS)) {
+        try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
             if (isExplicit && !runInteractiveStatements(transaction, operations, cancellation)) {
                 return null;
             }
@@ -149,7 +149,7 @@ final class SimulatedClient {
         for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--) {
             if (random.nextBoolean()) {
                 Operation query = LedgerModel.drawQuery(random);
-                List<Row> rows = collectRows(transaction.query(createStatement(query), cancellation));
+                List<Row> rows = collectRows(transaction.executeQuery(createStatement(query), cancellation));
                 assertThat(transaction.getReadTimestamp()).isGreaterThanOrEqualTo(startTimestamp);
                 operations.add(createValidation(query, rows));
                 if (writeCount == 0) {
@@ -160,7 +160,7 @@ final class SimulatedClient {
             Operation write = LedgerModel.drawBlindWrite(random);
             try {
                 transaction
-                        .buffer(createStatement(write), null, cancellation)
+                        .bufferWrite(createStatement(write), null, cancellation)
                         .rows()
                         .close();
             } catch (SqlException e) {
@@ -298,7 +298,7 @@ final class SimulatedClient {
         if (steps.size() == 1
                 && steps.getFirst().transactionId() instanceof TransactionId.Request id
                 && first.statistics().stagedChunkCount() == 0) {
-            try (Transaction transaction = coordinator.begin(OPTIONS)) {
+            try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
                 CommitReport second = transaction.commit(steps, id, new Cancellation());
                 if (second.error() == null) {
                     assertThat(second.timestamps()).isEqualTo(first.timestamps());

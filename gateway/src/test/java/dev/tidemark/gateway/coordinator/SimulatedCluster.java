@@ -196,7 +196,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     private CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
         CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
-        sequencer.submit(request, recipient);
+        sequencer.submitRequest(request, recipient);
         appendBatches();
         return recipient;
     }
@@ -209,7 +209,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             wallClockFrozen = platform.drawChance(0.3);
             wallOffsetMicros += platform.getRandom().nextLong(-1_000_000, 1_000_000);
         }
-        sequencer.tick();
+        sequencer.expireReservations();
         appendBatches();
         platform.schedule(TICK_NANOS, this::tick);
     }
@@ -226,7 +226,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                 if (proposer == sequencer) {
                     Batch oldest = batchesInFlight.remove();
                     commit(oldest.entry());
-                    oldest.complete(new AppendResult.Committed());
+                    oldest.completeRequests(new AppendResult.Committed());
                     appendBatches();
                 }
             });
@@ -240,10 +240,10 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             if (survivingCount-- > 0) {
                 commit(batch.entry());
             }
-            batch.complete(new AppendResult.Indeterminate());
+            batch.completeRequests(new AppendResult.Indeterminate());
         }
         sequencer
-                .abandon()
+                .abandonRequests()
                 .forEach(recipient -> recipient.completeExceptionally(new TransportException("not the leader", false)));
         state = ClusterState.decode(state.encode());
         sequencer = new Sequencer(state, 0, maxTailBytes, this, metrics);

@@ -176,7 +176,7 @@ final class RaftReplica implements AutoCloseable {
 
     /** Hands leadership to the most up-to-date follower, so that a planned stop costs no election timeout. */
     void transferLeadership() {
-        stateMachine.retire();
+        stateMachine.disableLeadership();
         if (node.isLeader() && node.transferLeadershipTo(PeerId.ANY_PEER).isOk()) {
             long deadlineNanos = System.nanoTime() + TRANSFER_TIMEOUT.toNanos();
             while (node.getNodeState() == State.STATE_TRANSFERRING && System.nanoTime() - deadlineNanos < 0) {

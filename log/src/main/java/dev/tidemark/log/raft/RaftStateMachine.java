@@ -73,7 +73,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     }
 
     /** Keeps the replica from leading again, as JRaft would in the same term if a leadership transfer timed out. */
-    void retire() {
+    void disableLeadership() {
         isRetiring = true;
     }
 

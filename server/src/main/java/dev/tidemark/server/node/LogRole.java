@@ -66,8 +66,8 @@ final class LogRole implements ControlledLog, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<?> propose(ControlRecord record) {
-        return sequencer.propose(record);
+    public CompletableFuture<?> proposeRecord(ControlRecord record) {
+        return sequencer.proposeRecord(record);
     }
 
     @Override

@@ -128,7 +128,7 @@ final class Checkpointer {
                 .forEach((id, keyspace) -> keyspaces.put(
                         id, new SealedKeyspace(keyspace, keyspace.getCompleteSince(), keyspace.sealMemtable())));
         List<CompletableFuture<Manifest.StageEntry>> stageEntries = stages.captureAll();
-        lastCheckpoint = tasks.submit(tasks.pools().checkpoints, () -> {
+        lastCheckpoint = tasks.submitTask(tasks.pools().checkpoints, () -> {
             Map<Integer, Manifest.KeyspaceEntry> keyspaceEntries = flushKeyspaces(keyspaces, horizon);
             Manifest manifest = new Manifest(
                     durableManifest.partition(),

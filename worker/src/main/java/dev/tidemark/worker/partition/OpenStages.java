@@ -27,7 +27,7 @@ final class OpenStages {
                     .toList();
             StoredTable table = tables.findWrittenTable(entry.tableId());
             if (table == null) {
-                batches.forEach(batch -> batch.release(tasks.directory()));
+                batches.forEach(batch -> batch.releaseRuns(tasks.directory()));
             } else {
                 getOrCreateStage(entry.stageId()).put(entry.tableId(), new StagedTable(tasks, table, batches));
             }
@@ -110,7 +110,7 @@ final class OpenStages {
             if (table != null) {
                 tables.commitBatches(table, batches, timestamp);
             }
-            batches.forEach(batch -> batch.release(tasks.directory()));
+            batches.forEach(batch -> batch.releaseRuns(tasks.directory()));
         });
         return !stage.isEmpty();
     }

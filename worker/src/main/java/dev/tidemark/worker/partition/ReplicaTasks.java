@@ -17,22 +17,22 @@ import org.jspecify.annotations.Nullable;
  */
 record ReplicaTasks(RunDirectory directory, BackgroundPools pools, CompletableFuture<String> failure) {
     /** Runs {@code task} on {@code pool}. The result fails if the replica is closed or has failed. */
-    <T> CompletableFuture<T> submit(Executor pool, Callable<T> task) {
-        return submit(pool, directory.tryPin(), task);
+    <T> CompletableFuture<T> submitTask(Executor pool, Callable<T> task) {
+        return submitTask(pool, directory.tryPin(), task);
     }
 
-    void execute(Executor pool, Runnable task) {
-        submit(pool, Executors.callable(task));
+    void executeTask(Executor pool, Runnable task) {
+        submitTask(pool, Executors.callable(task));
     }
 
     void executeMerge(Keyspace.Compaction merge) {
-        submit(
+        submitTask(
                 pools.getMergePool(merge.inputBytes()),
                 directory.tryPinOwnedRuns(),
                 Executors.callable(() -> merge.run(pools.mergePacer::pause)));
     }
 
-    private <T> CompletableFuture<T> submit(Executor pool, RunDirectory.@Nullable Pin pin, Callable<T> task) {
+    private <T> CompletableFuture<T> submitTask(Executor pool, RunDirectory.@Nullable Pin pin, Callable<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         if (pin == null) {
             result.cancel(false);

@@ -83,7 +83,7 @@ final class StagedTable {
     synchronized void drop() {
         closed = true;
         takePendingChunks();
-        batches.forEach(batch -> batch.thenAccept(sorted -> sorted.release(tasks.directory())));
+        batches.forEach(batch -> batch.thenAccept(sorted -> sorted.releaseRuns(tasks.directory())));
     }
 
     /** Frees the unsorted chunks of a replica that is closing. Its files remain. */
@@ -110,7 +110,7 @@ final class StagedTable {
         StoredTable target = table;
         Runnable releaseMemory = tasks.pools().reserveChunkMemory(pendingBytes);
         List<Bytes> chunks = takePendingChunks();
-        CompletableFuture<DeltaBatch> batch = tasks.submit(
+        CompletableFuture<DeltaBatch> batch = tasks.submitTask(
                 tasks.pools().staging,
                 () -> DeltaBatch.write(tasks.directory(), target, target.getDeltaTargets(), chunks));
         batch.whenComplete((_, _) -> releaseMemory.run());
@@ -129,7 +129,7 @@ final class StagedTable {
         if (!inputs.isEmpty()) {
             merging = true;
             List<DeltaTarget> targets = table.getDeltaTargets();
-            tasks.execute(
+            tasks.executeTask(
                     tasks.pools()
                             .getMergePool(inputs.stream()
                                     .mapToLong(DeltaBatch::getByteCount)
@@ -141,12 +141,12 @@ final class StagedTable {
     private synchronized void finishMerge(List<DeltaBatch> inputs, DeltaBatch output) {
         merging = false;
         if (closed) {
-            output.release(tasks.directory());
+            output.releaseRuns(tasks.directory());
             return;
         }
         batches.removeIf(batch -> isSorted(batch) && inputs.contains(batch.resultNow()));
         batches.add(CompletableFuture.completedFuture(output));
-        inputs.forEach(input -> input.release(tasks.directory()));
+        inputs.forEach(input -> input.releaseRuns(tasks.directory()));
         startMergeIfDue();
     }
 

@@ -125,7 +125,7 @@ final class TableSet {
         if (table.getKeyspace().getLayers().stream().allMatch(layer -> layer.getEntryCount() == 0)) {
             derived.getKeyspace().addBaseLayer(List.of(), timestamp);
         } else {
-            tasks.execute(
+            tasks.executeTask(
                     tasks.pools().builds, new DerivedKeyspaceBuilder(tasks.directory(), table, derived, timestamp));
         }
     }

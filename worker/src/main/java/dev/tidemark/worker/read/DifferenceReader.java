@@ -118,7 +118,7 @@ final class DifferenceReader {
             return;
         }
         Row row = table.decodeRow(encoded);
-        if (page.selects(row, !path.coversCondition())) {
+        if (page.selectsRow(row, !path.coversCondition())) {
             page.addRow(table, row, diff, 0);
         }
     }

@@ -15,7 +15,8 @@ record HistoryReader(StoredTable table, Page page, long afterTimestamp) {
         byte[] start = token == null
                 ? ChangeHistory.encodePosition(afterTimestamp + 1, new byte[0])
                 : token.position().getArray();
-        byte[] position = table.getHistory().scan(start, page.getRequest().timestamp(), this::visitChange);
+        byte[] position =
+                table.getHistory().scanChanges(start, page.getRequest().timestamp(), this::visitChange);
         return position == null ? null : PageToken.of(table.getHistoryId(), position);
     }
 
@@ -38,7 +39,7 @@ record HistoryReader(StoredTable table, Page page, long afterTimestamp) {
     private void addRow(byte @Nullable [] encoded, long diff, long timestamp) {
         if (encoded != null) {
             Row row = table.decodeRow(encoded);
-            if (page.selects(row, true)) {
+            if (page.selectsRow(row, true)) {
                 page.addRow(table, row, diff, timestamp);
             }
         }

@@ -73,7 +73,7 @@ final class Page {
     }
 
     /** Returns whether the read selects {@code row}. {@code checksCondition} is false if the path ensures it. */
-    boolean selects(Row row, boolean checksCondition) {
+    boolean selectsRow(Row row, boolean checksCondition) {
         scannedRowCount++;
         return checksCondition ? selector.matches(row) : selector.matchesFilter(row);
     }
@@ -83,8 +83,8 @@ final class Page {
         switch (request.spec().reduction()) {
             case ReadSpec.Accumulate accumulate -> accumulateRow(accumulate.accumulation(), row, diff, timestamp);
             case ReadSpec.TopRows top when request.afterTimestamp() == null -> addTopRow(table, row, top);
-            case ReadSpec.Columns columns -> append(columns.projectRow(row), diff, timestamp);
-            case null, default -> append(resizeRow(table, row), diff, timestamp);
+            case ReadSpec.Columns columns -> appendRow(columns.projectRow(row), diff, timestamp);
+            case null, default -> appendRow(resizeRow(table, row), diff, timestamp);
         }
     }
 
@@ -97,14 +97,14 @@ final class Page {
         }
         scannedRowCount++;
         if (storedSelector.matches(row)) {
-            append(diff == 1 ? row : AdditiveRows.multiply(row, diff, keyWidth), 1, 0);
+            appendRow(diff == 1 ? row : AdditiveRows.multiply(row, diff, keyWidth), 1, 0);
         }
     }
 
-    WorkerProtocol.Rows finish(List<WorkerProtocol.PartitionCursor> unfinished) {
+    WorkerProtocol.Rows buildResponse(List<WorkerProtocol.PartitionCursor> unfinished) {
         drainAccumulator();
         if (topRows != null) {
-            topRows.listRows().forEach(row -> append(row, 1, 0));
+            topRows.listRows().forEach(row -> appendRow(row, 1, 0));
         }
         return new WorkerProtocol.Rows(updates, timestamps, unfinished, scannedRowCount);
     }
@@ -126,7 +126,7 @@ final class Page {
 
     private void drainAccumulator() {
         if (accumulator != null) {
-            accumulator.drain().forEach(group -> append(group.row(), 1, accumulatorTimestamp));
+            accumulator.drain().forEach(group -> appendRow(group.row(), 1, accumulatorTimestamp));
         }
     }
 
@@ -137,11 +137,11 @@ final class Page {
         }
         Row resized = resizeRow(table, row);
         if (!topRows.tryAdd(resized)) {
-            append(resized, 1, 0);
+            appendRow(resized, 1, 0);
         }
     }
 
-    private void append(Row row, long diff, long timestamp) {
+    private void appendRow(Row row, long diff, long timestamp) {
         updates.add(new Update(row, diff));
         if (request.withTimestamps()) {
             timestamps.add(timestamp);

@@ -68,8 +68,8 @@ final class ReadExecution {
         return unfinished.isEmpty() || page.isFull();
     }
 
-    WorkerProtocol.Rows finish() {
-        WorkerProtocol.Rows rows = page.finish(List.copyOf(unfinished));
+    WorkerProtocol.Rows buildResponse() {
+        WorkerProtocol.Rows rows = page.buildResponse(List.copyOf(unfinished));
         if (request.write() == null) {
             return rows;
         }

@@ -83,12 +83,12 @@ public final class ReadService implements AutoCloseable {
                 request.partition(),
                 request.timestamp(),
                 newestTimestamp,
-                replica -> StageValidator.validate(replica, request)));
+                replica -> StageValidator.validateStage(replica, request)));
         // A repeated validation is short, and may run while other commits are deferred.
         Executor pool = request.afterTimestamp() == 0 ? scanPool : lookUpPool;
         runGuarded(response, () -> {
             checkServing(request.partition());
-            runWhenApplied(newestTimestamp, response, () -> enqueue(pool, response, validation));
+            runWhenApplied(newestTimestamp, response, () -> enqueueRequest(pool, response, validation));
         });
         return response;
     }
@@ -102,7 +102,7 @@ public final class ReadService implements AutoCloseable {
                         .map(replica -> replica.prepareStage(request.stageId()))
                         .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, _) -> response.complete(new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0)));
-        runWhenApplied(request.chunkTimestamp(), response, () -> enqueue(scanPool, response, preparation));
+        runWhenApplied(request.chunkTimestamp(), response, () -> enqueueRequest(scanPool, response, preparation));
         return response;
     }
 
@@ -134,18 +134,19 @@ public final class ReadService implements AutoCloseable {
                 && (keyCount > 0
                         || request.afterTimestamp() != null
                         || ReadPathSelector.findStoredAccumulation(request.spec()) != null);
-        enqueue(isLookUp ? lookUpPool : scanPool, response, () -> {
+        enqueueRequest(isLookUp ? lookUpPool : scanPool, response, () -> {
             execution.runTimeSlice(PAGE_SLICE_NANOS);
             completeRead(execution, response);
         });
     }
 
     /** Under overload, a request that has waited long is refused, because its caller has already tried elsewhere. */
-    private void enqueue(Executor pool, CompletableFuture<WorkerProtocol.ReadResponse> response, Runnable step) {
+    private void enqueueRequest(Executor pool, CompletableFuture<WorkerProtocol.ReadResponse> response, Runnable step) {
         long deadlineNanos = System.nanoTime() + QUEUE_TIMEOUT_NANOS;
         pool.execute(() -> {
             if (System.nanoTime() - deadlineNanos > 0) {
-                refuse(response, new WorkerProtocol.Unavailable("the read timed out in the queue of this worker"));
+                refuseRequest(
+                        response, new WorkerProtocol.Unavailable("the read timed out in the queue of this worker"));
             } else {
                 runGuarded(response, step);
             }
@@ -153,7 +154,7 @@ public final class ReadService implements AutoCloseable {
     }
 
     private void completeRead(ReadExecution execution, CompletableFuture<WorkerProtocol.ReadResponse> response) {
-        WorkerProtocol.Rows rows = execution.finish();
+        WorkerProtocol.Rows rows = execution.buildResponse();
         readCounter.increment();
         scannedRowCounter.increment(rows.scannedRowCount());
         response.complete(rows);
@@ -170,7 +171,7 @@ public final class ReadService implements AutoCloseable {
         waiters.runWhenApplied(
                 timestamp,
                 () -> runGuarded(response, step),
-                reason -> refuse(response, new WorkerProtocol.Unavailable(reason)));
+                reason -> refuseRequest(response, new WorkerProtocol.Unavailable(reason)));
     }
 
     /** Runs one step of a request, and turns its failure into the response, because the thread may be the apply thread. */
@@ -178,9 +179,9 @@ public final class ReadService implements AutoCloseable {
         try {
             step.run();
         } catch (ReadRefusal refusal) {
-            refuse(response, refusal.getResponse());
+            refuseRequest(response, refusal.getResponse());
         } catch (RejectedExecutionException _) {
-            refuse(response, new WorkerProtocol.Unavailable("the read queue is full or the worker is stopping"));
+            refuseRequest(response, new WorkerProtocol.Unavailable("the read queue is full or the worker is stopping"));
         } catch (VerifyException | InternalError e) {
             FailStop.halt("a read found a broken invariant or an unreadable file", e);
         } catch (RuntimeException | StackOverflowError e) {
@@ -188,7 +189,8 @@ public final class ReadService implements AutoCloseable {
         }
     }
 
-    private void refuse(CompletableFuture<WorkerProtocol.ReadResponse> response, WorkerProtocol.ReadResponse refusal) {
+    private void refuseRequest(
+            CompletableFuture<WorkerProtocol.ReadResponse> response, WorkerProtocol.ReadResponse refusal) {
         refusalCounter.increment();
         response.complete(refusal);
     }

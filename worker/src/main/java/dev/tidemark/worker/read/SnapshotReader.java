@@ -161,7 +161,7 @@ final class SnapshotReader {
         if (order != null && boundaryRow != null && order.isPastBoundary(row, boundaryRow, range)) {
             return false;
         }
-        if (page.selects(row, !path.coversCondition())) {
+        if (page.selectsRow(row, !path.coversCondition())) {
             page.addRow(table, row, 1, timestamp);
             if (order != null && ++rangeRowCount == order.limit()) {
                 boundaryRow = row;

@@ -38,7 +38,7 @@ final class StageValidator {
     }
 
     /** Answers {@code request}, after waiting until the chunks are sorted. The caller must hold a pin. */
-    static WorkerProtocol.Rows validate(PartitionReplica replica, WorkerProtocol.ValidateStage request) {
+    static WorkerProtocol.Rows validateStage(PartitionReplica replica, WorkerProtocol.ValidateStage request) {
         StoredTable table = replica.resolveTable(request.tableId());
         CompletableFuture<List<DeltaBatch>> batches =
                 replica.captureStage(request.stageId()).get(request.tableId());
@@ -67,7 +67,7 @@ final class StageValidator {
     private void checkChangedKeys() {
         stagedKeys.forEach(key -> checkKey(key.getArray()));
         byte[] start = ChangeHistory.encodePosition(afterTimestamp + 1, new byte[0]);
-        table.getHistory().scan(start, storedRows.getTimestamp(), change -> {
+        table.getHistory().scanChanges(start, storedRows.getTimestamp(), change -> {
             checkKey(ChangeHistory.getPrimaryKey(change));
             return duplicate == null;
         });

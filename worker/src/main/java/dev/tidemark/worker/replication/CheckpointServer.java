@@ -57,11 +57,11 @@ public final class CheckpointServer implements AutoCloseable {
         this.replicas = replicas;
         Directories.deleteRecursively(directory);
         Files.createDirectories(directory);
-        transport.register(CheckpointProtocol.OPEN, request -> submit(() -> openLease(request)));
-        transport.register(CheckpointProtocol.READ, request -> submit(() -> readRun(request)));
+        transport.register(CheckpointProtocol.OPEN, request -> submitHandler(() -> openLease(request)));
+        transport.register(CheckpointProtocol.READ, request -> submitHandler(() -> readRun(request)));
         transport.register(
                 CheckpointProtocol.CLOSE,
-                lease -> submit(() -> {
+                lease -> submitHandler(() -> {
                     leases.invalidate(lease);
                     return Empty.INSTANCE;
                 }));
@@ -119,7 +119,7 @@ public final class CheckpointServer implements AutoCloseable {
         }
     }
 
-    private <T> CompletableFuture<T> submit(Callable<T> handler) {
+    private <T> CompletableFuture<T> submitHandler(Callable<T> handler) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {

@@ -35,7 +35,7 @@ final class FoldingCursor extends Cursor {
         }
         copyInputEntry();
         inputHasEntry = input.next();
-        while (inputHasEntry && currentKey.matches(input)) {
+        while (inputHasEntry && currentKey.matchesKey(input)) {
             if (fold != null) {
                 setValue(fold.apply(copyValue(), input.copyValue()));
             }

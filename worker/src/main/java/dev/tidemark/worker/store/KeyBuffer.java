@@ -13,7 +13,7 @@ final class KeyBuffer {
         System.arraycopy(cursor.key, 0, array, 0, length);
     }
 
-    boolean matches(Cursor cursor) {
+    boolean matchesKey(Cursor cursor) {
         return length == cursor.keyLength && Keys.compare(array, length, cursor.key, length) == 0;
     }
 

@@ -146,7 +146,7 @@ public final class Keyspace {
     /** Completes a build with the contents at {@code timestamp}, and takes ownership of {@code deltaRuns}. */
     public synchronized void addBaseLayer(List<Run> deltaRuns, long timestamp) {
         if (dropped) {
-            directory.release(deltaRuns);
+            directory.releaseRuns(deltaRuns);
             return;
         }
         if (!deltaRuns.isEmpty()) {
@@ -157,7 +157,7 @@ public final class Keyspace {
 
     /** Writes {@code sealed} to a run, which replaces it. The result stays readable while the caller holds its pin. */
     public RunLayer flushMemtable(Memtable sealed, Horizon horizon) {
-        RunLayer result = new LayerMerger(directory, options, horizon, _ -> {}).merge(List.of(sealed), false);
+        RunLayer result = new LayerMerger(directory, options, horizon, _ -> {}).mergeLayers(List.of(sealed), false);
         replaceLayers(List.of(sealed), result);
         return result;
     }
@@ -199,7 +199,7 @@ public final class Keyspace {
     /** Releases all runs. Readers that already hold a pin can finish. */
     public synchronized void drop() {
         dropped = true;
-        layers.forEach(layer -> directory.release(layer.getRuns()));
+        layers.forEach(layer -> directory.releaseRuns(layer.getRuns()));
     }
 
     private boolean hasMoreLayersThan(int layerCount) {
@@ -225,9 +225,10 @@ public final class Keyspace {
         return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), pacer -> {
             if (!dropped) {
                 replaceLayers(
-                        inputs, new LayerMerger(directory, options, horizon, pacer).merge(inputs, includesOldest));
+                        inputs,
+                        new LayerMerger(directory, options, horizon, pacer).mergeLayers(inputs, includesOldest));
             }
-            directory.release(inputRuns);
+            directory.releaseRuns(inputRuns);
         });
     }
 
@@ -254,10 +255,10 @@ public final class Keyspace {
         if (!dropped) {
             int start = layers.indexOf(inputs.getFirst());
             spliceLayers(start, start + inputs.size(), keepsOutput ? List.of(output) : List.of());
-            inputs.forEach(layer -> directory.release(layer.getRuns()));
+            inputs.forEach(layer -> directory.releaseRuns(layer.getRuns()));
         }
         if (output != null && !keepsOutput) {
-            directory.release(output.getRuns());
+            directory.releaseRuns(output.getRuns());
         }
     }
 

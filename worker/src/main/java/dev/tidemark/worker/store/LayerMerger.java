@@ -29,12 +29,12 @@ final class LayerMerger {
     }
 
     /** Merges {@code inputs}, newest first. Tombstones can be discarded only if no older layer exists. */
-    RunLayer merge(List<Layer> inputs, boolean includesOldestLayer) {
+    RunLayer mergeLayers(List<Layer> inputs, boolean includesOldestLayer) {
         long entryCount = inputs.stream().mapToLong(Layer::getEntryCount).sum();
         try (LayerWriter writer = new LayerWriter(directory, options.getBloomKeyCount(entryCount))) {
             writeVersions(inputs, includesOldestLayer || options.kind() instanceof ValueKind.Additive, writer);
             long minTimestamp = Math.max(inputs.getLast().getMinTimestamp(), expiryTimestamp);
-            return writer.finish(minTimestamp, inputs.getFirst().getMaxTimestamp());
+            return writer.finishLayer(minTimestamp, inputs.getFirst().getMaxTimestamp());
         }
     }
 
@@ -54,7 +54,7 @@ final class LayerMerger {
             long timestamp = versions.timestamp;
             boolean isLastVisible = timestamp <= since;
             if (timestamp >= expiryTimestamp && !(isLastVisible && discardsTombstones && versions.isTombstone())) {
-                writer.append(versions, isLastVisible && erasesOldTimestamps ? 0 : timestamp);
+                writer.appendEntry(versions, isLastVisible && erasesOldTimestamps ? 0 : timestamp);
             }
             if (isLastVisible) {
                 completedKey.copyFrom(versions);
@@ -62,7 +62,7 @@ final class LayerMerger {
             do {
                 recordProgress(versions);
                 found = versions.next();
-            } while (found && isLastVisible && completedKey.matches(versions));
+            } while (found && isLastVisible && completedKey.matchesKey(versions));
         }
     }
 
@@ -86,7 +86,7 @@ final class LayerMerger {
             this.newest = new RunWriter(directory, bloomKeyCount);
         }
 
-        void append(Cursor entry, long timestamp) {
+        void appendEntry(Cursor entry, long timestamp) {
             if (!newest.endsWithKey(entry)) {
                 newest.append(entry, timestamp);
                 return;
@@ -97,7 +97,7 @@ final class LayerMerger {
             superseded.append(entry, timestamp);
         }
 
-        RunLayer finish(long minTimestamp, long maxTimestamp) {
+        RunLayer finishLayer(long minTimestamp, long maxTimestamp) {
             return new RunLayer(
                     newest.finish(), superseded == null ? null : superseded.finish(), minTimestamp, maxTimestamp);
         }
@@ -125,7 +125,7 @@ final class LayerMerger {
         }
 
         void addToCurrentVersion(MergeCursor versions) {
-            if (inputIndex != versions.getInputIndex() || !key.matches(versions)) {
+            if (inputIndex != versions.getInputIndex() || !key.matchesKey(versions)) {
                 inputIndex = versions.getInputIndex();
                 key.copyFrom(versions);
                 olderSum = finalValues.get(key.toByteArray(), inputIndex + 1);

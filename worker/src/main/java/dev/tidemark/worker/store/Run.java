@@ -128,7 +128,7 @@ public final class Run {
         }
     }
 
-    /** Adds an owner, which must later pass the run to {@link RunDirectory#release}. */
+    /** Adds an owner, which must later pass the run to {@link RunDirectory#releaseRuns}. */
     public Run retain() {
         ownerCount.incrementAndGet();
         return this;

@@ -25,7 +25,7 @@ final class RunCursor extends Cursor {
         this.blockCount = run.getSummary().blockCount();
     }
 
-    boolean reads(Run other) {
+    boolean isReadingRun(Run other) {
         return run == other;
     }
 

@@ -125,7 +125,7 @@ public final class RunDirectory implements AutoCloseable {
     }
 
     /** Ends one ownership of each of {@code ownedRuns}, which the owner must no longer expose to new readers. */
-    public void release(Collection<Run> ownedRuns) {
+    public void releaseRuns(Collection<Run> ownedRuns) {
         for (Run run : ownedRuns) {
             if (run.removeOwner()) {
                 garbageBytes.addAndGet(run.getByteCount());

@@ -45,7 +45,8 @@ public record RunLayer(Run newest, @Nullable Run superseded, long minTimestamp, 
 
     @Override
     public @Nullable Cursor findVersion(byte[] key, long keyHash, long timestamp, @Nullable Cursor previousCursor) {
-        RunCursor reused = previousCursor instanceof RunCursor previous && previous.reads(newest) ? previous : null;
+        RunCursor reused =
+                previousCursor instanceof RunCursor previous && previous.isReadingRun(newest) ? previous : null;
         // A block that is already decoded answers faster than the Bloom filter, whose word is rarely in a processor
         // cache.
         boolean isNearby = reused != null && reused.isAheadInCurrentBlock(key, key.length, Long.MAX_VALUE);

@@ -82,7 +82,7 @@ final class RunWriter implements AutoCloseable {
     }
 
     boolean endsWithKey(Cursor entry) {
-        return entryCount > 0 && previousKey.matches(entry);
+        return entryCount > 0 && previousKey.matchesKey(entry);
     }
 
     /** Completes the run, which the caller owns. */

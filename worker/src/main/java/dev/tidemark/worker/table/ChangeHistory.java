@@ -37,7 +37,7 @@ public record ChangeHistory(Keyspace keyspace) {
      * Visits the changes from {@code position} to {@code lastTimestamp}, and returns the position of the first one for which
      * {@code visitor} returns false. The value of a change is a {@link DiffList} of rows, except in an accumulation table.
      */
-    public byte @Nullable [] scan(byte[] position, long lastTimestamp, Predicate<Cursor> visitor) {
+    public byte @Nullable [] scanChanges(byte[] position, long lastTimestamp, Predicate<Cursor> visitor) {
         long firstTimestamp = ByteBuffer.wrap(position).getLong();
         for (Layer layer : keyspace.getLayers().reversed()) {
             if (layer.getMaxTimestamp() < firstTimestamp || layer.getMinTimestamp() > lastTimestamp) {
@@ -69,7 +69,7 @@ public record ChangeHistory(Keyspace keyspace) {
         return (long) count;
     }
 
-    void append(byte[] primaryKey, long timestamp, byte[] diffList) {
+    void appendChange(byte[] primaryKey, long timestamp, byte[] diffList) {
         keyspace.put(encodePosition(timestamp, primaryKey), timestamp, diffList);
     }
 }

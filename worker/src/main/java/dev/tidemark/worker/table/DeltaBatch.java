@@ -76,7 +76,7 @@ public record DeltaBatch(int level, Map<Integer, Run> runs) {
         return runs.values().stream().mapToLong(Run::getByteCount).sum();
     }
 
-    public void release(RunDirectory directory) {
-        directory.release(runs.values());
+    public void releaseRuns(RunDirectory directory) {
+        directory.releaseRuns(runs.values());
     }
 }

@@ -64,7 +64,7 @@ public final class DerivedKeyspaceBuilder implements Runnable {
         if (!inputs.isEmpty()) {
             batches.removeAll(inputs);
             batches.add(DeltaBatch.merge(directory, List.of(target), inputs));
-            inputs.forEach(batch -> batch.release(directory));
+            inputs.forEach(batch -> batch.releaseRuns(directory));
         }
     }
 }

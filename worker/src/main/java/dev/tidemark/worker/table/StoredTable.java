@@ -123,7 +123,7 @@ public final class StoredTable implements DeltaTarget {
                 }
                 rows.put(key, timestamp, newValue);
             }
-            history.append(key, timestamp, diffList.toByteArray());
+            history.appendChange(key, timestamp, diffList.toByteArray());
         }
         if (!derivedKeyspaces.isEmpty()) {
             List<RowChange> fullChanges = changes.stream().map(this::padChange).toList();

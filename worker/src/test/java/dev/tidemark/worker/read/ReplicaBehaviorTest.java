@@ -290,7 +290,7 @@ class ReplicaBehaviorTest {
                 last,
                 ITEMS_ID,
                 Arrays.stream(stagedIds).mapToObj(KeyCodec::encode).toList());
-        return StageValidator.validate(replica.getReplica(), request).updates().stream()
+        return StageValidator.validateStage(replica.getReplica(), request).updates().stream()
                 .map(update -> update.row().getLong(0))
                 .toList();
     }

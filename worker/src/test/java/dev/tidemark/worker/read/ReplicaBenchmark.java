@@ -174,7 +174,7 @@ public final class ReplicaBenchmark {
                     ReadSpec.of(ITEMS_ID, condition), cursors, null, log.getLastTimestamp(), false, 0);
             ReadExecution execution = new ReadExecution(replica, request);
             execution.runTimeSlice(TimeUnit.MILLISECONDS.toNanos(20));
-            WorkerProtocol.Rows page = execution.finish();
+            WorkerProtocol.Rows page = execution.buildResponse();
             rowCount += page.updates().size();
             cursors = page.unfinished();
         }

@@ -59,7 +59,7 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
         var execution = new ReadExecution(
                 this, new WorkerProtocol.ReadRequest(spec, cursors, afterTimestamp, timestamp, withTimestamps, 0));
         execution.runTimeSlice(-1);
-        return execution.finish();
+        return execution.buildResponse();
     }
 
     @Override
