@@ -2,6 +2,7 @@ package dev.tidemark.sql.function;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
+import dev.tidemark.sql.value.Floats;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
@@ -117,7 +118,8 @@ public final class WindowFunctions {
     private static Object addNumbers(Object left, Object right) {
         return switch (left) {
             case Long value -> value + (Long) right;
-            case Double value -> value + (Double) right;
+            case Double value ->
+                Floats.checkResult(value + (Double) right, value.isInfinite() || ((Double) right).isInfinite(), true);
             default -> ((BigDecimal) left).add((BigDecimal) right);
         };
     }

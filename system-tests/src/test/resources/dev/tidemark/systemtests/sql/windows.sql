@@ -29,3 +29,5 @@ SELECT rank() OVER (ORDER BY rank() OVER ()) FROM stops
 SELECT truck, rank() OVER (ORDER BY position) FROM stops GROUP BY truck
 UPDATE stops SET position = row_number() OVER ()
 SELECT 1 AS over, 2 partition
+SELECT sum(v) OVER (ORDER BY k) FROM (VALUES (1, 1e308::float8), (2, 1e308::float8)) t (k, v)
+SELECT k, sum(v) OVER (ORDER BY k) FROM (VALUES (1, 1e308::float8), (2, 'Infinity'::float8)) t (k, v)
