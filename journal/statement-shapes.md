@@ -59,15 +59,50 @@ With built views, and before any change to them, the UPDATE that reads an aggreg
 build. The one that reads an aggregate over a join still took 1,589, 1,145 and 910 ms. Shapes that read a view through a join, or read
 all of it in a write, were missing from the script and proved worse still. `materialized-views.md` has the fixes and their figures.
 
-The table in `docs/views.md` is from commit 289192f. The machine was shared, and the cluster ran at a lower priority. The load average
+An earlier table in `docs/views.md` was from commit 289192f. The machine was shared, and the cluster ran at a lower priority. The load average
 was 76, 287 and 203 at the end of the three runs on 30 million rows, 170 to 195 in its sweeps, and 163 on 30,000 rows. The first run was
 the fastest in every scan, by up to 9 times, so the table says little about an idle machine and cannot be compared with the run above.
 
+## Against release 0.1.0, on an idle machine
+
+Release 0.1.0 (7f9642b) and commit c424ce3 ran alternately, three times each, on 30 million rows, by the method of `docs/views.md`.
+The release had one warm-up pass, with a statement timeout of 3 s, where c424ce3 had two. Measured statements had a timeout of 25 s.
+These are the shapes whose medians differ by more than 1.5 times, in ms with ranges. Each run times a statement once and rounds to whole
+ms, so differences of a few ms are weak evidence.
+
+| Statement | 0.1.0 | c424ce3 |
+|---|---|---|
+| UPDATE by primary key | 10 (6 to 10) | 5 (5 to 6) |
+| UPDATE with NOT IN | 5 (4 to 6) | 10 (7 to 10) |
+| UPDATE that reads an aggregate view | 5 (4 to 6) | 8 (7 to 8) |
+| UPDATE that reads an aggregate join view | 377 (318 to 463) | 13 (7 to 14) |
+| UPDATE that reads a whole max view | 2,764 (2,556 to 2,916) | 472 (339 to 571) |
+| UPDATE that reads a whole aggregate join view | 18,487 (13,285 to 25,009) | 16 (15 to 18) |
+| SELECT with ORDER BY an index and LIMIT | 4 (3 to 7) | 9 (8 to 9) |
+| SELECT of an aggregate view by key | 5 (2 to 8) | 3 (3 to 3) |
+| SELECT of a join to an aggregate join view | 252 (210 to 266) | 4 (3 to 5) |
+| Scan: count(*) | 615 (519 to 940) | 929 (838 to 985) |
+| Scan: GROUP BY with max | 1,129 (1,038 to 1,198) | 2,280 (2,236 to 2,384) |
+| Scan: ORDER BY an expression and LIMIT | 5,411 (5,241 to 5,463) | 1,525 (1,493 to 2,437) |
+| Scan: join of two large tables and GROUP BY | 15,838 (10,541 to 20,281) | 5,093 (3,729 to 6,701) |
+| Scan: count(*) of a join view | 2,179 (1,710 to 2,841) | 4,814 (3,559 to 6,034) |
+| Scan: all rows | 17,423 (16,055 to 19,149) | 5,865 (5,820 to 6,285) |
+| Scan: all rows in order | 27,702 (27,282 to 30,600), timed out | 12,462 (12,254 to 13,165) |
+| SELECT of a join view by key, just after the sweep | 17 (12 to 17) | 6 (6 to 8) |
+| SELECT of an aggregate join view by key, just after the sweep | 753 (701 to 1,226) | 453 (365 to 556) |
+
+The sweep itself is 16% slower: 7,405 ms (7,386 to 7,659) against 6,399 (6,327 to 7,388), and slower in each of the three pairs of runs.
+
+On the overloaded machine, with 12 GB for the three nodes, the read by key of an aggregate over a join took 11 to 15 s just after a sweep.
+That did not recur with default heaps.
+
 ## What is left
 
-- A read by key of an aggregate over a join took 11 to 15 s just after a sweep, against 549 ms in the run above: it waited for the
-  maintainer. The likely cause is the smaller heap, 2.6 GB. The join then tracks fewer keys than a depot's 60,000 shipments, tries to load
-  all holds, and exceeds the reader's budget of 160,000 rows. This is not confirmed; a node of the run with a larger heap failed to start.
-- Counting a whole key join view is now the join itself, 7.7 s at best, where the stored rows took 3.1 s in the run above.
+- The 11 to 15 s above are unexplained: the heap and the load both changed. The likely cause is the smaller heap, 2.6 GB. The join then
+  tracks fewer keys than a depot's 60,000 shipments, tries to load all holds, and exceeds the reader's budget of 160,000 rows.
+- Reading a whole aggregate over a join just after a sweep takes 5,317 ms (5,036 to 5,680), against 4,780 (4,543 to 5,086) in 0.1.0.
+- The sweep, the scan with `count(*)` (1.5 times, with overlapping ranges) and the scan with `GROUP BY` and `max` (2.0 times) are slower
+  than in 0.1.0. None of them has been profiled for this difference.
+- Counting a whole key join view is now the join itself, and takes 2.2 times as long as counting the stored rows did.
 - A `max` view is read with one request per group, and a write reads the groups one after another.
 - A write that reads a filter over one table ignores its stored rows, and scans the table unless the filter is indexed.
