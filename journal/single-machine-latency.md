@@ -77,6 +77,8 @@ and the stalls coincided with large merges on the shared disk. Merges are now pa
   The event loops then wait 2.9 to 3.8 s per second for a processor, against 0.8 in the steady state, and the median doubles.
 - **A hold writer queues behind itself.** At a median of 7 to 8 ms it is busy for most of its 10 ms, so each slow update delays the next ones.
   Its p99 would need a median of about 5 ms. A slower sweep buys that, and the sweep has 1.3 to 2.3 s to spare; a lower minimum rate than 40 MB/s was not tried.
+- **Prepared point reads through JDBC reach 0.9 times PostgreSQL's rate**, and the three other clients 1.04 to 1.4 times. That row ran first after the start, and
+  its three runs rose from 255,000 to 307,000/s, so the JIT may not have finished. It was not profiled.
 
 ## What is left
 
