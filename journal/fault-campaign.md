@@ -133,3 +133,18 @@ the heap, and no test fills them together. The manual asks for 1 GiB.
 - A sweep of 20,000 rows that joins a `max` view of a contended table takes 1 s alone, and often more than 10 s under the checker's load. Its
   read set is that whole table, so the limit on whole-table reservations is the likely cause.
 - Eight small operations of the final campaign took 10 to 13 s. We did not trace them.
+
+### The final commit
+
+Two small fixes, renames and shared `fsync` helpers followed abd1ff8, so a reviewer who wrote none of them repeated both checks on 34d04c5,
+once each. The changed helpers made the power loss the more important one. The five machines were installed by following
+[the manual](../docs/installation.md), which needed no correction; they had no running systemd, so the unit's `ExecStart` line started the nodes.
+
+| Commit | Run | Statements | Faults | Violations | Longest stall |
+|---|---|---|---|---|---|
+| 34d04c5 | One machine, seed 3001 | 407,923 | 27, of all 15 kinds | 0 | 18.8 s after `kill_all`; 0.82 s otherwise |
+| 34d04c5 | Five machines, seed 3002 | 238,612 | 4 power losses of all nodes, 5 of one node, 2 partitions | 0 | 9.6 s |
+| abd1ff8 | Five machines, with `freight` at scale 0.05 and 4 sweeps | 214,649 | 6 power losses of all nodes, 1 partition of the leader | 0 | 9 to 11 s; 22 s across two losses 11 s apart |
+
+In the run of abd1ff8, `freight` had 671 unknown outcomes, all resolved. On the five machines, 13 sweeps of 34d04c5 reached the socket timeout of 20 s;
+we did not trace them.
