@@ -17,4 +17,5 @@ noise. Peak throughput was not compared, and there ZGC's barriers and uncompress
 Generational Shenandoah was not measured.
 
 TLS, with the JDK's provider, took about a quarter more CPU on average, though the ranges overlap. Its effect on p99 is
-within the noise. At this low rate almost every message is its own TLS record; it was not measured at higher rates.
+within the noise. At this low rate almost every message is its own TLS record. At 6,000 corrections/s, where
+messages share records, the cost is about an eighth; [the manual](../docs/security.md#cost) has those runs.
