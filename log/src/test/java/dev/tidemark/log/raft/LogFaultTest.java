@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,7 @@ class LogFaultTest {
 
     private final Set<Long> acknowledged = ConcurrentHashMap.newKeySet();
     private final Set<Long> rejected = ConcurrentHashMap.newKeySet();
+    private final Map<Long, LogCluster.Replica> pendingAppends = new ConcurrentHashMap<>();
     private final List<Long> delivered = Collections.synchronizedList(new ArrayList<>());
     private final Queue<String> violations = new ConcurrentLinkedQueue<>();
     private final AtomicLong lastObservedTimestamp = new AtomicLong();
@@ -57,7 +59,7 @@ class LogFaultTest {
         try (LogCluster cluster = new LogCluster(directory, replicaCount).startAll();
                 ExecutorService executor = Executors.newCachedThreadPool()) {
             try {
-                executor.execute(() -> runWriter(cluster));
+                Future<?> writer = executor.submit(() -> runWriter(cluster));
                 executor.execute(() -> runFollower(cluster));
                 Random random = new Random(SEED);
                 for (int index = 0; index < FAULT_COUNT; index++) {
@@ -66,6 +68,7 @@ class LogFaultTest {
                 int countBefore = acknowledged.size();
                 LogCluster.waitUntil("progress after the faults", () -> acknowledged.size() > countBefore + 10);
                 isWriting = false;
+                writer.get();
                 checkHistory(cluster);
             } finally {
                 isWriting = false;
@@ -75,6 +78,10 @@ class LogFaultTest {
     }
 
     private void checkHistory(LogCluster cluster) {
+        // An entry that is still in flight could be acknowledged after the history has been copied.
+        LogCluster.waitUntil(
+                "the running replicas have answered every append",
+                () -> cluster.listRunningReplicas().stream().noneMatch(pendingAppends::containsValue));
         LogCluster.waitUntil(
                 "the cursor and all replicas agree",
                 () -> cluster.listRunningReplicas().stream()
@@ -145,6 +152,7 @@ class LogFaultTest {
     }
 
     private void appendEntry(LogCluster.Replica replica, LogEntry entry) {
+        pendingAppends.put(entry.lastTimestamp(), replica);
         replica.appendEntry(entry).thenAccept(result -> {
             switch (result) {
                 case AppendResult.Committed() -> {
@@ -154,6 +162,7 @@ class LogFaultTest {
                 case AppendResult.Mismatch() -> rejected.add(entry.lastTimestamp());
                 case AppendResult.Indeterminate() -> {}
             }
+            pendingAppends.remove(entry.lastTimestamp());
         });
     }
 
