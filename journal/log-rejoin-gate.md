@@ -59,3 +59,10 @@ recovering from the third, because nothing shows that the third did not lag.
 
 `LogFaultTest` runs seeded partitions, kills, full restarts and empty or old disks on three and five replicas. It checks
 that no acknowledged entry is lost, no rejected one is applied, no read is stale and the feed has no gap.
+
+## A reported loss that was probably the test's
+
+`LogFaultTest` once failed with two lost entries, 18191 and 18192, on five replicas. The test stopped its writer without waiting for
+the appends in flight, copied the history, and then compared it with the live set of acknowledgments. The writer appends in pairs. The last
+leader had started at timestamp 17318, 0.9 s before the test ended, which at about 1,000 entries per second makes these the last pair.
+Acknowledgments are not logged, so this is an inference. The test now waits until every append has an answer, with the same assertions.
