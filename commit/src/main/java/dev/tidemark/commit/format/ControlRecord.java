@@ -1,12 +1,15 @@
 package dev.tidemark.commit.format;
 
 import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
 
 /** A record that every log replica and every worker applies. */
 public sealed interface ControlRecord {
+    @Tag(0x2DBED49C)
     record CatalogChanged(Catalog catalog) implements ControlRecord {}
 
+    @Tag(0xA3C71442)
     record TopologyChanged(Topology topology) implements ControlRecord {}
 
     /**
@@ -15,22 +18,29 @@ public sealed interface ControlRecord {
      * @param since the oldest timestamp that must stay readable
      * @param outcomesSince the timestamp of the oldest outcome that must be retained
      */
+    @Tag(0x73C5AFBC)
     record RetentionAdvanced(long since, long outcomesSince) implements ControlRecord {}
 
     /** Starts a stage of the gateway process {@code gatewayInstance}. */
+    @Tag(0x43240E23)
     record StageOpened(long stageId, long gatewayInstance) implements ControlRecord {}
 
     /** Notes that the entry holds the chunks with {@code sequence}, so that appending them again has no effect. */
+    @Tag(0x7E060549)
     record ChunkAppended(long stageId, int sequence) implements ControlRecord {}
 
     /** Makes all chunks of the stage visible at the entry's last timestamp. */
+    @Tag(0x8FA7641F)
     record StageCommitted(long stageId) implements ControlRecord {}
 
+    @Tag(0xFE6FDF0F)
     record StageDropped(long stageId) implements ControlRecord {}
 
     /** Notes that {@code allocatedCount} values of the sequence have been handed out in all. */
+    @Tag(0xA2638894)
     record SequenceAdvanced(int sequenceId, long allocatedCount) implements ControlRecord {}
 
     /** Refuses all later transactions of the session. */
+    @Tag(0xE6CFEA56)
     record SessionFenced(String sessionId) implements ControlRecord {}
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.commit.format;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.codec.Tag;
 import java.util.List;
 
 /** One record in the section of a partition. */
@@ -9,6 +10,7 @@ public sealed interface PartitionRecord {
      * The changes that the transaction at {@code timestamp} made to one table. Each key appears once and {@code oldRow} is
      * exactly the stored row, except in an accumulation table, where each {@code newRow} is an additive row to add.
      */
+    @Tag(0x27658E46)
     record Changes(int tableId, long timestamp, List<RowChange> changes) implements PartitionRecord {}
 
     /**
@@ -18,5 +20,6 @@ public sealed interface PartitionRecord {
      *
      * @param updates the result of {@link LogFormat#writeUpdate} for each update
      */
+    @Tag(0x1EB3F42B)
     record Chunk(long stageId, int tableId, Bytes updates) implements PartitionRecord {}
 }

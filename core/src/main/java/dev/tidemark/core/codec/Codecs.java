@@ -1,7 +1,6 @@
 package dev.tidemark.core.codec;
 
 import com.google.common.base.Preconditions;
-import com.google.common.hash.Hashing;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -9,7 +8,6 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -21,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Derives codecs from type declarations, so that messages, plans and the catalog need no hand-written serialization.
@@ -30,7 +27,7 @@ import java.util.stream.Stream;
  * long, double, {@code String}, {@code byte[]}, {@link Bytes} and {@link Row}. {@code Object} means a SQL value. Input
  * can only instantiate types that the declaration reaches.
  *
- * <p>Enum constants and sealed subtypes are identified by a hash of their simple name, and record components by
+ * <p>Enum constants and sealed subtypes are identified by their {@link Tag}, and record components by
  * position. Adding or reordering constants and subtypes, and appending record components, keeps old data readable.
  */
 final class Codecs {
@@ -88,12 +85,12 @@ final class Codecs {
     }
 
     private static Codec<Object> createEnumCodec(Class<?> type) {
-        Object[] constants = type.getEnumConstants();
-        int[] tags = new int[constants.length];
         Int2ObjectOpenHashMap<Object> constantsByTag = new Int2ObjectOpenHashMap<>();
-        for (int index = 0; index < constants.length; index++) {
-            tags[index] = assignTag(((Enum<?>) constants[index]).name(), constants[index], constantsByTag);
-        }
+        int[] tags = new int[type.getEnumConstants().length];
+        Tags.getConstantsByTag(type).forEach((tag, constant) -> {
+            tags[constant.ordinal()] = tag;
+            constantsByTag.put(tag.intValue(), constant);
+        });
         return new FunctionCodec(
                 (writer, value) -> writer.writeFixedInt(tags[((Enum<?>) value).ordinal()]),
                 reader -> readTagged(reader, constantsByTag, type));
@@ -103,9 +100,10 @@ final class Codecs {
         record Variant(int tag, Codec<Object> codec) {}
         Map<Class<?>, Variant> variants = new IdentityHashMap<>();
         Int2ObjectOpenHashMap<Codec<Object>> codecsByTag = new Int2ObjectOpenHashMap<>();
-        listImplementations(type).distinct().forEach(subtype -> {
+        Tags.getSubtypesByTag(type).forEach((tag, subtype) -> {
             Codec<Object> codec = getCodec(subtype);
-            variants.put(subtype, new Variant(assignTag(subtype.getSimpleName(), codec, codecsByTag), codec));
+            variants.put(subtype, new Variant(tag, codec));
+            codecsByTag.put(tag.intValue(), codec);
         });
         return new FunctionCodec(
                 (writer, value) -> {
@@ -114,18 +112,6 @@ final class Codecs {
                     variant.codec().write(writer, value);
                 },
                 reader -> readTagged(reader, codecsByTag, type).read(reader));
-    }
-
-    private static Stream<Class<?>> listImplementations(Class<?> type) {
-        return type.isSealed()
-                ? Arrays.stream(type.getPermittedSubclasses()).flatMap(Codecs::listImplementations)
-                : Stream.of(type);
-    }
-
-    private static <T> int assignTag(String name, T target, Int2ObjectOpenHashMap<T> targetsByTag) {
-        int tag = Hashing.murmur3_32_fixed().hashUnencodedChars(name).asInt();
-        Preconditions.checkArgument(targetsByTag.put(tag, target) == null, "the tag of %s is not unique", name);
-        return tag;
     }
 
     private static <T> T readTagged(ByteReader reader, Int2ObjectOpenHashMap<T> targetsByTag, Class<?> type) {

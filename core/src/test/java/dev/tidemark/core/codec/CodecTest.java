@@ -23,6 +23,46 @@ class CodecTest {
 
     record SecondVersion(String name, int count, String comment) {}
 
+    sealed interface BeforeRename {
+        @Tag(1)
+        record Circle(ColorBeforeRename color) implements BeforeRename {}
+    }
+
+    sealed interface AfterRename {
+        @Tag(1)
+        record Disc(ColorAfterRename color) implements AfterRename {}
+    }
+
+    enum ColorBeforeRename {
+        @Tag(7)
+        GREY
+    }
+
+    enum ColorAfterRename {
+        RED,
+        @Tag(7)
+        GRAY
+    }
+
+    sealed interface Ambiguous {
+        @Tag(1)
+        record First() implements Ambiguous {}
+
+        @Tag(1)
+        record Second() implements Ambiguous {}
+    }
+
+    @Test
+    void taggedAlternativesCanBeRenamed() {
+        byte[] encoded = Codec.of(BeforeRename.class).encode(new BeforeRename.Circle(ColorBeforeRename.GREY));
+        assertThat(Codec.of(AfterRename.class).decode(encoded)).isEqualTo(new AfterRename.Disc(ColorAfterRename.GRAY));
+    }
+
+    @Test
+    void duplicateTagIsRefused() {
+        assertThatThrownBy(() -> Codec.of(Ambiguous.class)).hasMessageContaining("same tag 1");
+    }
+
     @Test
     void recursiveSealedTypesRoundTrip() {
         Tree tree = new Branch(

@@ -1,6 +1,7 @@
 package dev.tidemark.server.backup;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -11,6 +12,7 @@ import java.util.Map;
 /** One record of a backup file, which is a {@link Header}, any number of {@link Rows} and a {@link Trailer}. */
 public sealed interface BackupRecord {
     /** {@code sequences} holds how many values of each sequence had been handed out. */
+    @Tag(0xE6C9ACDC)
     record Header(long timestamp, Catalog catalog, Map<Integer, Long> sequences) implements BackupRecord {
         /** Returns the users' tables. All other stored tables are derived from them, except the outcomes. */
         List<TableDefinition> listTables() {
@@ -21,8 +23,10 @@ public sealed interface BackupRecord {
         }
     }
 
+    @Tag(0x8C6A33E8)
     record Rows(int tableId, List<Row> rows) implements BackupRecord {}
 
     /** {@code digests} has an entry for the id of each table. */
+    @Tag(0x92D48AB2)
     record Trailer(Map<Integer, TableDigest> digests) implements BackupRecord {}
 }

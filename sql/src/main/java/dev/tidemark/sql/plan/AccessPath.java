@@ -1,5 +1,6 @@
 package dev.tidemark.sql.plan;
 
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.expression.Expression;
 import java.util.List;
 import java.util.Objects;
@@ -25,15 +26,18 @@ public sealed interface AccessPath {
         };
     }
 
+    @Tag(0x55639662)
     record Full() implements AccessPath {}
 
     /** Each column equals an element of its array in {@code candidates}. NULL elements match nothing. */
+    @Tag(0x464CA707)
     record Equal(List<Integer> columns, List<Expression> candidates) implements AccessPath {}
 
     /**
      * The leading columns are not distinct from {@code prefix}, so NULL matches NULL. The next column, if there is one, lies
      * between the bounds and starts with {@code textPrefix}.
      */
+    @Tag(0x880F46D7)
     record Range(
             List<Integer> columns,
             List<Expression> prefix,

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.plan;
 
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.expression.Expression;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,12 +12,15 @@ public sealed interface Plan {
     /** Returns the types of the output columns. */
     List<SqlType> types();
 
+    @Tag(0x3C8D7E6B)
     record Values(List<List<Expression>> rows, List<SqlType> types) implements Plan {}
 
     /** The rows that the caller streams in once, such as those of COPY. */
+    @Tag(0xA109A2DF)
     record Input(List<SqlType> types) implements Plan {}
 
     /** All columns of the rows of a stored table that satisfy {@code filter}. */
+    @Tag(0x1AE5B491)
     record Scan(int tableId, AccessPath access, @Nullable Expression filter, List<SqlType> types) implements Plan {}
 
     /**
@@ -25,6 +29,7 @@ public sealed interface Plan {
      * @param rows the fragment's input rows, narrowed by the filter, from which the output can be computed instead
      * @param groupWidth the number of leading output columns that are also the leading columns of {@code rows}
      */
+    @Tag(0x6D56E290)
     record ViewScan(
             int fragmentId,
             AccessPath access,
@@ -35,8 +40,10 @@ public sealed interface Plan {
             implements Plan {}
 
     /** A relation that the gateway computes, such as a catalog table. {@code arguments} read no columns. */
+    @Tag(0xDCBBA219)
     record SystemScan(String name, List<Expression> arguments, List<SqlType> types) implements Plan {}
 
+    @Tag(0xEDC709C6)
     record Filter(Plan input, Expression predicate) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -44,6 +51,7 @@ public sealed interface Plan {
         }
     }
 
+    @Tag(0x601B6CA4)
     record Project(Plan input, List<Expression> expressions) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -52,6 +60,7 @@ public sealed interface Plan {
     }
 
     /** Appends to each input row every row of a set-returning function, and its 1-based position if {@code withOrdinality}. */
+    @Tag(0xAE95DA2D)
     record FlatMap(Plan input, String function, List<Expression> arguments, boolean withOrdinality, List<SqlType> types)
             implements Plan {}
 
@@ -59,6 +68,7 @@ public sealed interface Plan {
      * Joins on equal keys and on {@code residual}, which reads the left columns followed by the right ones. The left input
      * is evaluated first, and its keys narrow the right input, so the planner puts the more selective input on the left.
      */
+    @Tag(0xF1094F68)
     record Join(
             JoinKind kind,
             Plan left,
@@ -76,6 +86,7 @@ public sealed interface Plan {
     }
 
     /** Outputs the group keys followed by the aggregates. Without keys it outputs exactly one row. DISTINCT has no aggregates. */
+    @Tag(0x3CD2723C)
     record Aggregate(Plan input, List<Expression> keys, List<AggregateCall> aggregates) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -87,6 +98,7 @@ public sealed interface Plan {
     }
 
     /** Keeps {@code limit} rows after {@code offset} in each group. The remaining columns break ties, so the result is repeatable. */
+    @Tag(0xE82337D7)
     record TopK(
             Plan input,
             List<Integer> groupColumns,
@@ -101,6 +113,7 @@ public sealed interface Plan {
     }
 
     /** UNION ALL. */
+    @Tag(0xB489FC1C)
     record Union(List<Plan> inputs) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -112,6 +125,7 @@ public sealed interface Plan {
      * Appends a bigint that is unique for each occurrence of a row and is retracted with it. It is the next value of the
      * sequence {@code sequenceId}, or else arbitrary; over a constant input it counts from 1. Row ids, identities and random values use it.
      */
+    @Tag(0x75D2C64D)
     record Ordinal(Plan input, @Nullable Integer sequenceId) implements Plan {
         @Override
         public List<SqlType> types() {

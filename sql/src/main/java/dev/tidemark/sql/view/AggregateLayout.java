@@ -2,6 +2,7 @@ package dev.tidemark.sql.view;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
@@ -24,24 +25,31 @@ public record AggregateLayout(int groupWidth, List<Expression> keys, List<Expres
     public sealed interface Output {}
 
     /** A group key. */
+    @Tag(0x28E746B1)
     public record GroupKey(int keyIndex) implements Output {}
 
     /** {@code count(*)}. */
+    @Tag(0xC1F65E32)
     public record RowCount() implements Output {}
 
     /** A count that skips some rows. */
+    @Tag(0xB5F85C49)
     public record Count(int sumIndex) implements Output {}
 
     /** A sum or an average. */
+    @Tag(0xF9E3B468)
     public record Sum(AggregateCall call, int sumIndex, int countIndex) implements Output {}
 
     /** The least or greatest non-null value of a key. */
+    @Tag(0x4A6E09F1)
     public record Extreme(int keyIndex, boolean greatest) implements Output {}
 
     /** A DISTINCT count, sum or average. */
+    @Tag(0xA9850952)
     public record Distinct(AggregateCall call, int keyIndex) implements Output {}
 
     /** {@code string_agg} or {@code array_agg}. The key is a record of the arguments and the ordering keys. */
+    @Tag(0x5491A132)
     public record Collect(AggregateCall call, int keyIndex) implements Output {}
 
     public static AggregateLayout of(Plan.Aggregate aggregate) {
