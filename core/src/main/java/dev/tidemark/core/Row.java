@@ -3,6 +3,7 @@ package dev.tidemark.core;
 import dev.tidemark.core.codec.ValueCodec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Row {
     public static final Row EMPTY = of();
+
+    /** The row, its arrays and the {@link Update} that refers to it. */
+    private static final int OBJECT_BYTES = 96;
+
+    private static final int VALUE_BYTES = 32;
 
     private static final VarHandle VALUES = findField("values", Object[].class);
     private static final VarHandle ENCODED = findField("encoded", Bytes.class);
@@ -67,6 +73,32 @@ public final class Row {
     /** Returns the encoding, which the caller must not modify. */
     public byte[] getEncoded() {
         return getEncodedBytes().getArray();
+    }
+
+    /** Returns the approximate heap size, without encoding or decoding. A row that has an encoding counts in both forms. */
+    public long estimateHeapBytes() {
+        Bytes knownEncoding = encoded;
+        if (knownEncoding != null) {
+            return OBJECT_BYTES + 2L * knownEncoding.getLength() + (long) VALUE_BYTES * getWidth();
+        }
+        long byteCount = OBJECT_BYTES;
+        for (Object value : getValues()) {
+            byteCount += estimateValueBytes(value);
+        }
+        return byteCount;
+    }
+
+    /** Returns the approximate heap size of one value and of the reference to it. */
+    public static long estimateValueBytes(@Nullable Object value) {
+        return VALUE_BYTES
+                + switch (value) {
+                    case String text -> text.length();
+                    case Row row -> row.estimateHeapBytes();
+                    case Bytes bytes -> bytes.getLength();
+                    case Jsonb jsonb -> jsonb.getText().length();
+                    case BigDecimal number -> number.precision() / 2;
+                    case null, default -> 0;
+                };
     }
 
     public Row concat(Row other) {

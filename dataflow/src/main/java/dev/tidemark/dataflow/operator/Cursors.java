@@ -7,6 +7,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,12 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Combinators of {@link UpdateCursor}s. A combined cursor closes the cursors that it was built from. */
 public final class Cursors {
-    /** The size at which a cursor that produces rows ends a batch. */
-    public static final int BATCH_SIZE = 2048;
+    /** The most rows of a batch that a cursor produces. {@link UpdateBatch} also bounds its bytes. */
+    public static final int BATCH_SIZE = UpdateBatch.MAX_ROW_COUNT;
 
     public static final UpdateCursor EMPTY = create(() -> null, () -> {});
 
     private static final int READ_AHEAD_CURSOR_COUNT = 32;
+    private static final int ORDINARY_ROW_BYTES = UpdateBatch.MAX_BYTES / BATCH_SIZE;
 
     private Cursors() {}
 
@@ -48,8 +50,8 @@ public final class Cursors {
     public static UpdateCursor fromIterator(Iterator<Update> updates) {
         return create(
                 () -> {
-                    List<Update> batch = new ArrayList<>();
-                    while (batch.size() < BATCH_SIZE && updates.hasNext()) {
+                    UpdateBatch batch = new UpdateBatch(1);
+                    while (!batch.isFull() && updates.hasNext()) {
                         batch.add(updates.next());
                     }
                     return batch.isEmpty() ? null : batch;
@@ -71,33 +73,7 @@ public final class Cursors {
     /** Returns what {@code mapper} adds to its list for each update. A batch ends early once it is full. */
     public static UpdateCursor mapUpdates(
             UpdateCursor input, Cancellation cancellation, BiConsumer<Update, List<Update>> mapper) {
-        return new UpdateCursor() {
-            private List<Update> batch = List.of();
-            private int position;
-
-            @Override
-            public @Nullable List<Update> next() {
-                if (position == batch.size()) {
-                    List<Update> nextBatch = input.next();
-                    if (nextBatch == null) {
-                        return null;
-                    }
-                    batch = nextBatch;
-                    position = 0;
-                }
-                List<Update> output = new ArrayList<>(Math.min(batch.size() - position, BATCH_SIZE));
-                while (position < batch.size() && output.size() < BATCH_SIZE) {
-                    cancellation.throwIfCancelled();
-                    mapper.accept(batch.get(position++), output);
-                }
-                return output;
-            }
-
-            @Override
-            public void close() {
-                input.close();
-            }
-        };
+        return new MappingCursor(input, cancellation, mapper);
     }
 
     /** Returns the rows of each cursor that {@code cursors} supplies until it returns null. It is called when the last one ends. */
@@ -166,13 +142,15 @@ public final class Cursors {
         });
     }
 
-    /** Drains and closes {@code cursor}, or returns null as soon as it has more than {@code maxCount} updates. */
+    /** Drains and closes {@code cursor}, or returns null as soon as it outgrows {@code maxCount} updates of ordinary size. */
     static @Nullable List<Update> tryCollect(UpdateCursor cursor, long maxCount) {
         List<Update> updates = new ArrayList<>();
+        long sizeBytes = 0;
         try (cursor) {
             for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
                 updates.addAll(batch);
-                if (updates.size() > maxCount) {
+                sizeBytes += UpdateBatch.estimateHeapBytes(batch);
+                if (updates.size() > maxCount || (sizeBytes - UpdateBatch.MAX_BYTES) / ORDINARY_ROW_BYTES > maxCount) {
                     return null;
                 }
             }

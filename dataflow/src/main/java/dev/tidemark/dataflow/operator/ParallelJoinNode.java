@@ -41,7 +41,6 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
     private static final Semaphore HELPER_PERMITS =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
 
-    private static final int MAX_HELPER_GROUP_COUNT = 1 << 14;
     private static final long POLL_INTERVAL_MILLIS = 50;
 
     /** {@code input} yields the keys of {@code layout}, the count 1 and its sums. */
@@ -180,7 +179,7 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
                         accumulator.add(update.row(), update.diff());
                     }
                 }
-                if (accumulator.getGroupCount() >= MAX_HELPER_GROUP_COUNT) {
+                if (accumulator.isFull()) {
                     output.addAll(accumulator.drain());
                 }
                 if (!output.isEmpty()) {

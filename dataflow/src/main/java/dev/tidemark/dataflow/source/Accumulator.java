@@ -10,6 +10,8 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Accumulation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class Accumulator {
     private static final Pattern QUOTED_TEXT = Pattern.compile("(?s)\".*\"");
     private static final int MAX_BUFFERED_GROUP_COUNT = 1 << 14;
+    private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
+    /** A larger candidate for an extreme counts as retained, whether or not its group keeps it. */
+    private static final int MAX_UNCOUNTED_EXTREME_BYTES = 256;
 
     private final @Nullable Evaluator filter;
     private final Evaluator[] keys;
@@ -41,6 +47,7 @@ public final class Accumulator {
     private final Map<List<Object>, AccumulatedGroup> groups = new LinkedHashMap<>();
 
     private @Nullable SqlError rowError;
+    private long valueBytes;
 
     public Accumulator(Accumulation accumulation) {
         filter = accumulation.filter() == null ? null : ExpressionCompiler.compile(accumulation.filter());
@@ -64,14 +71,18 @@ public final class Accumulator {
     public UpdateCursor accumulate(UpdateCursor input) {
         return new UpdateCursor() {
             private boolean inputEnded;
+            private Iterator<Update> updates = Collections.emptyIterator();
 
             @Override
             public @Nullable List<Update> next() {
-                while (!inputEnded && groups.size() < MAX_BUFFERED_GROUP_COUNT) {
-                    List<Update> batch = input.next();
-                    inputEnded = batch == null;
-                    if (batch != null) {
-                        batch.forEach(update -> add(update.row(), update.diff()));
+                while (!inputEnded && !isFull()) {
+                    if (updates.hasNext()) {
+                        Update update = updates.next();
+                        add(update.row(), update.diff());
+                    } else if (input.next() instanceof List<Update> batch) {
+                        updates = batch.iterator();
+                    } else {
+                        inputEnded = true;
                     }
                 }
                 return groups.isEmpty() ? null : Accumulator.this.drain();
@@ -98,6 +109,10 @@ public final class Accumulator {
             group.addError(summarizeError(rowError), diff);
         } else {
             group.add(sumValues, extremeValues, diff);
+            for (Object extreme : extremeValues) {
+                long extremeBytes = Row.estimateValueBytes(extreme);
+                valueBytes += extremeBytes > MAX_UNCOUNTED_EXTREME_BYTES ? extremeBytes : 0;
+            }
         }
     }
 
@@ -112,11 +127,22 @@ public final class Accumulator {
         return groups.size();
     }
 
+    /** Returns an upper bound of the heap size of the keys and extremes since the last {@link #drain}. */
+    public long getValueBytes() {
+        return valueBytes;
+    }
+
+    /** Returns whether the groups are so many or so large that the caller should {@link #drain} them. */
+    public boolean isFull() {
+        return groups.size() >= MAX_BUFFERED_GROUP_COUNT || valueBytes >= MAX_BUFFERED_BYTES;
+    }
+
     /** Returns the non-zero additive rows, each with a diff of 1, and resets the accumulator. */
     public List<Update> drain() {
         List<Update> result = new ArrayList<>(groups.size());
         groups.forEach((key, group) -> group.appendRows(key.toArray(), result));
         groups.clear();
+        valueBytes = 0;
         return result;
     }
 
@@ -125,6 +151,9 @@ public final class Accumulator {
         if (group == null) {
             group = new AccumulatedGroup(sums.length, extremes.length);
             groups.put(Arrays.asList(keyValues.clone()), group);
+            for (Object value : keyValues) {
+                valueBytes += Row.estimateValueBytes(value);
+            }
         }
         return group;
     }

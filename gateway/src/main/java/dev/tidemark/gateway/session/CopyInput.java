@@ -4,6 +4,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.gateway.admission.MemoryAccount;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.transaction.ClientInput;
@@ -13,7 +14,6 @@ import dev.tidemark.gateway.wire.FrontendMessage.Signal;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.sql.copy.CopyReader;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class CopyInput implements ClientInput {
     private static final int MAX_PREFETCH_BYTES = 4 << 20;
     private static final int CHUNK_OVERHEAD_BYTES = 32;
-    private static final int MIN_BATCH_ROWS = 1024;
 
     private final MessageReader reader;
     private final CopyReader format;
@@ -73,9 +72,9 @@ final class CopyInput implements ClientInput {
         if (finished) {
             return null;
         }
-        List<Update> batch = new ArrayList<>();
+        UpdateBatch batch = new UpdateBatch(1);
         Consumer<Row> collector = row -> batch.add(new Update(row, 1));
-        while (!finished && batch.size() < MIN_BATCH_ROWS) {
+        while (!finished && !batch.isFull()) {
             byte[] chunk = chunks.isEmpty() ? receiveChunk() : chunks.remove();
             if (chunk == null) {
                 format.finishInput(collector);
