@@ -111,7 +111,8 @@ public final class Gateway implements AutoCloseable {
             MeterRegistry meters) {
         SessionRegistry registry = new SessionRegistry(options.nodeId(), options.maxSessionCount(), meters);
         SessionDirectory directory = new SessionDirectory(registry, transport, coordinator::getTopology);
-        UserDirectory users = new UserDirectory(options.initialUser());
+        UserDirectory users = new UserDirectory(options.initialUser(), options.passwordRequired());
+        registry.watchDroppedUsers(users, coordinator::getCatalog);
         SystemRelations systemRelations = SystemRelations.create(coordinator, directory, leader, users);
         PlanCache planCache =
                 new PlanCache(new Planner(systemRelations.getObjects(), ScramVerifier::encodePassword), meters);
@@ -126,8 +127,7 @@ public final class Gateway implements AutoCloseable {
                         systemRelations,
                         new GatewayMetrics(meters),
                         users,
-                        options.tlsContext(),
-                        options.passwordRequired()),
+                        options.tlsContext()),
                 eventLoops,
                 meters);
     }

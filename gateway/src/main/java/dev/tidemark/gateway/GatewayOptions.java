@@ -38,6 +38,9 @@ public record GatewayOptions(
                 listenAddress.getAddress().isLoopbackAddress() || (tlsContext != null && passwordRequired),
                 "a gateway on %s, which is not a loopback address, needs TLS and passwords",
                 listenAddress);
+        Preconditions.checkArgument(
+                !passwordRequired || initialUser.passwordVerifier() != null,
+                "passwordRequired needs an initialUser with a password");
     }
 
     /** Returns the options of a gateway on the loopback address, without credentials. */

@@ -3,8 +3,11 @@ package dev.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.Bytes;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.auth.ScramVerifier;
+import dev.tidemark.gateway.auth.UserDirectory;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.UserDefinition;
 import io.netty.handler.ssl.SslContext;
 import io.netty.pkitesting.CertificateBuilder;
@@ -24,6 +27,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurityTest extends GatewayFixture {
     private static final String PASSWORD = "c\u00f6rrect\u00a0horse";
@@ -43,16 +48,105 @@ class SecurityTest extends GatewayFixture {
         }
     }
 
+    private static void executeStatement(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
     private Gateway startSecureGateway(@Nullable SslContext tls) {
-        UserDefinition administrator = new UserDefinition(
-                "tidemark",
-                UserDefinition.Role.ADMINISTRATOR,
-                ScramVerifier.create(PASSWORD).toString(),
-                Map.of());
+        return startSecureGateway(2, tls, ScramVerifier.create(PASSWORD));
+    }
+
+    private Gateway startSecureGateway(int nodeId, @Nullable SslContext tls, ScramVerifier initialVerifier) {
+        UserDefinition administrator =
+                new UserDefinition("tidemark", UserDefinition.Role.ADMINISTRATOR, initialVerifier.toString(), Map.of());
         return startGateway(
                 new GatewayOptions(
-                        2, GatewayOptions.createLoopback(2, 0).listenAddress(), tls, true, administrator, 10),
+                        nodeId, GatewayOptions.createLoopback(nodeId, 0).listenAddress(), tls, true, administrator, 10),
                 Admission.createDefault(meters));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER USER tidemark PASSWORD NULL",
+                "ALTER USER tidemark PASSWORD ''",
+                "ALTER USER tidemark PASSWORD 'changed'; ALTER USER tidemark PASSWORD NULL",
+                "DROP USER tidemark; CREATE USER tidemark ADMINISTRATOR"
+            })
+    void neverRestoresTheInitialPassword(String statements) throws SQLException {
+        Gateway secure = startSecureGateway(null);
+        String initialCredentials = "user=tidemark&password=" + ENCODED_PASSWORD;
+        executeStatement(connectJdbc(secure, initialCredentials), "CREATE USER deputy ADMINISTRATOR PASSWORD 'deputy'");
+        connectJdbc(secure, initialCredentials);
+        executeStatement(connectJdbc(secure, "user=deputy&password=deputy"), statements);
+        assertFailsWith("28P01", () -> connectJdbc(secure, initialCredentials));
+    }
+
+    @Test
+    void endsTheInitialPasswordWithItsCredentials() throws SQLException {
+        String initialCredentials = "user=tidemark&password=" + ENCODED_PASSWORD;
+        executeStatement(connectJdbc(startSecureGateway(null), initialCredentials), "CREATE USER reader");
+        Gateway renewed = startSecureGateway(3, null, ScramVerifier.create("renewed"));
+        assertFailsWith("28P01", () -> connectJdbc(renewed, initialCredentials));
+        assertThat(queryValue(connectJdbc(renewed, "user=tidemark&password=renewed"), "SELECT current_user"))
+                .isEqualTo("tidemark");
+    }
+
+    @Test
+    void keepsAnAdministratorWhoCanLogIn() throws SQLException {
+        Connection connection = connectJdbc(startSecureGateway(null), "user=tidemark&password=" + ENCODED_PASSWORD);
+        executeStatement(connection, "CREATE USER no_password ADMINISTRATOR");
+        for (String sql :
+                List.of("ALTER USER tidemark PASSWORD NULL", "ALTER USER tidemark READ WRITE", "DROP USER tidemark")) {
+            assertFailsWith("55000", () -> executeStatement(connection, sql));
+        }
+    }
+
+    @Test
+    void derivesDecoySaltsFromTheClusterSecret() {
+        ScramVerifier verifier = ScramVerifier.create(PASSWORD);
+        Bytes salt = getDecoySalt(verifier, "missing");
+        assertThat(getDecoySalt(verifier, "missing")).isEqualTo(salt);
+        assertThat(salt.getLength()).isEqualTo(verifier.salt().getLength());
+        assertThat(getDecoySalt(verifier, "other")).isNotEqualTo(salt);
+        ScramVerifier other = ScramVerifier.create("other");
+        ScramVerifier samePublicPart =
+                new ScramVerifier(verifier.iterationCount(), verifier.salt(), other.storedKey(), other.serverKey());
+        assertThat(getDecoySalt(samePublicPart, "missing")).isNotEqualTo(salt);
+    }
+
+    private static Bytes getDecoySalt(ScramVerifier initialVerifier, String userName) {
+        UserDefinition administrator =
+                new UserDefinition("tidemark", UserDefinition.Role.ADMINISTRATOR, initialVerifier.toString(), Map.of());
+        return new UserDirectory(administrator, true).createDecoy(userName).salt();
+    }
+
+    @Test
+    void endsIdleSessionsOfAUserWhoseNameIsReused() {
+        client.runQuery("CREATE USER operator READ ONLY");
+        WireClient idle = connect("user", "operator");
+        WireClient active = connect("user", "operator");
+        client.runQuery("DROP USER operator; CREATE USER operator ADMINISTRATOR");
+        WireClient successor = connect("user", "operator");
+        assertThat(active.runQuery("CREATE USER deputy ADMINISTRATOR")).isEqualTo("E(28000) EOF");
+        assertThat(idle.readUntilReady()).isEqualTo("E(28000) EOF");
+        assertThat(successor.runQuery("CREATE USER deputy ADMINISTRATOR")).isEqualTo("C(CREATE ROLE) Z(I)");
+    }
+
+    @Test
+    void checksTheRoleInTheLatestCatalog() {
+        client.runQuery("CREATE USER operator READ ONLY");
+        WireClient operator = connect("user", "operator");
+        Catalog beforePromotion = coordinator.getCatalog();
+        client.runQuery("ALTER USER operator ADMINISTRATOR");
+        coordinator.cachedCatalog = beforePromotion;
+        assertThat(operator.runQuery(formatInsert(1))).isEqualTo("C(INSERT 0 1) Z(I)");
+        Catalog beforeDemotion = coordinator.getCatalog();
+        client.runQuery("ALTER USER operator READ ONLY");
+        coordinator.cachedCatalog = beforeDemotion;
+        assertThat(operator.runQuery("ALTER USER operator ADMINISTRATOR")).isEqualTo("E(42501) Z(I)");
     }
 
     @Test

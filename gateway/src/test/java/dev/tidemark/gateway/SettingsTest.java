@@ -2,9 +2,11 @@ package dev.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsTest extends GatewayFixture {
     @Test
@@ -43,6 +45,50 @@ class SettingsTest extends GatewayFixture {
             })
     void refusesInvalidSetting(String sql, String code) {
         assertThat(client.runQuery(sql)).isEqualTo("E(" + code + ") Z(I)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "tidemark.pipline_mode",
+                "tidemark.mode",
+                "TideMark.Pipeline_Mod",
+                "tidemark.pipeline.mode",
+                "tidemak.pipeline_mode",
+                "tidemrak.request_id",
+                "tidemark_pipeline_mode",
+                "pipeline_mode"
+            })
+    void refusesMisspelledNameByEveryRoute(String name) {
+        for (String template : List.of(
+                "SET %s = atomic",
+                "SET LOCAL %s = atomic",
+                "RESET %s",
+                "SHOW %s",
+                "SELECT set_config('%s', 'atomic', false)",
+                "SELECT set_config('%s', NULL, true)",
+                "ALTER USER tidemark SET %s = atomic",
+                "ALTER SYSTEM SET %s = atomic")) {
+            assertThat(client.runQuery(template.formatted(name))).as(template).isEqualTo("E(42704) Z(I)");
+        }
+        assertThat(openSocket(gateway).addStartup(name, "atomic").readUntilReady())
+                .isEqualTo("E(42704) EOF");
+        for (String option : List.of("-c ", "-c", "--")) {
+            assertThat(openSocket(gateway)
+                            .addStartup("options", option + name + "=atomic")
+                            .readUntilReady())
+                    .isEqualTo("E(42704) EOF");
+        }
+    }
+
+    @Test
+    void distinguishesMisspelledNamesFromThoseOfApplications() {
+        assertThat(client.runQuery("SET app.request_id = 1; SET my_app.tenant.id = 1"))
+                .isEqualTo("C(SET) C(SET) Z(I)");
+        assertThat(client.runQuery("SELECT set_config(' tidemark. mode', 'atomic', false)"))
+                .isEqualTo("E(42704) Z(I)");
+        assertThat(client.runQuery("ALTER SYSTEM RESET tidemark.pipline_mode")).isEqualTo("E(42704) Z(I)");
+        assertThat(client.getDiagnosticFields('H')).containsExactly("Perhaps you meant \"tidemark.pipeline_mode\".");
     }
 
     @Test

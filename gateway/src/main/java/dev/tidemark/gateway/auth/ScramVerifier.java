@@ -23,7 +23,6 @@ public record ScramVerifier(int iterationCount, Bytes salt, Bytes storedKey, Byt
     private static final int SALT_BYTES = 16;
     private static final int KEY_BYTES = 32;
     private static final String PREFIX = MECHANISM.getName() + "$";
-    private static final byte[] DECOY_KEY = ScramFunctions.salt(KEY_BYTES, RANDOM);
 
     public static ScramVerifier create(String password) {
         if (password.isEmpty()) {
@@ -44,9 +43,13 @@ public record ScramVerifier(int iterationCount, Bytes salt, Bytes storedKey, Byt
         return (text.startsWith(PREFIX) ? parse(text) : create(text)).toString();
     }
 
-    /** Returns a verifier that no password matches, so that an exchange does not reveal whether a user exists. */
-    public static ScramVerifier createDecoy(String userName) {
-        byte[] digest = ScramFunctions.hmac(MECHANISM, DECOY_KEY, userName.getBytes(StandardCharsets.UTF_8));
+    /**
+     * Returns a verifier that no password matches, so that an exchange does not reveal whether a user exists. Its salt is a
+     * function of {@code userName} and of this verifier's secret keys.
+     */
+    ScramVerifier createDecoy(String userName) {
+        byte[] decoyKey = ScramFunctions.hmac(MECHANISM, serverKey.getArray(), storedKey.getArray());
+        byte[] digest = ScramFunctions.hmac(MECHANISM, decoyKey, userName.getBytes(StandardCharsets.UTF_8));
         Bytes key = Bytes.wrap(ScramFunctions.salt(KEY_BYTES, RANDOM));
         return new ScramVerifier(ITERATION_COUNT, Bytes.wrap(Arrays.copyOf(digest, SALT_BYTES)), key, key);
     }

@@ -4,12 +4,14 @@ import com.google.common.base.Ascii;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.coordinator.Transaction;
 import dev.tidemark.gateway.wire.ClientConnection;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ public final class SessionActivity {
     private final HashedWheelTimer timer;
     private final long startMicros = getNowMicros();
 
-    private volatile String userName = "";
+    private volatile @Nullable Login login;
     private volatile String applicationName = "";
     private volatile Phase phase = Phase.STARTING;
     private volatile @Nullable Transaction runningTransaction;
@@ -93,16 +95,21 @@ public final class SessionActivity {
         return secretKey;
     }
 
+    /** Only an admitted session has a login. */
+    public Login getLogin() {
+        return Objects.requireNonNull(login);
+    }
+
     public String getUserName() {
-        return userName;
+        return getLogin().userName();
     }
 
     boolean isAdmitted() {
-        return !userName.isEmpty();
+        return login != null;
     }
 
-    void setUserName(String name) {
-        userName = name;
+    void setLogin(Login newLogin) {
+        login = newLogin;
     }
 
     public Phase getPhase() {
@@ -207,7 +214,7 @@ public final class SessionActivity {
                 sessionId,
                 nodeId,
                 processId,
-                userName,
+                getUserName(),
                 applicationName,
                 connection.getClientAddress(),
                 startMicros,

@@ -4,7 +4,10 @@ import com.google.common.base.Preconditions;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.auth.Login;
+import dev.tidemark.gateway.auth.UserDirectory;
 import dev.tidemark.gateway.wire.ClientConnection;
+import dev.tidemark.sql.catalog.Catalog;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.HashedWheelTimer;
@@ -15,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,7 @@ public final class SessionRegistry implements AutoCloseable {
     private static final int SPARE_CONNECTION_COUNT = 1_000;
 
     private static final long TIMER_TICK_MILLIS = 10;
+    private static final long USER_CHECK_INTERVAL_MILLIS = 50;
 
     private final int nodeId;
     private final int maxSessionCount;
@@ -87,11 +92,11 @@ public final class SessionRegistry implements AutoCloseable {
     }
 
     /** Makes an authenticated connection a session, or throws 53300. */
-    public void admitSession(SessionActivity activity, String userName) {
+    public void admitSession(SessionActivity activity, Login login) {
         if (!sessionSlots.tryAcquire()) {
             throw createTooManyConnections();
         }
-        activity.setUserName(userName);
+        activity.setLogin(login);
     }
 
     public void unregisterConnection(SessionActivity activity) {
@@ -100,6 +105,31 @@ public final class SessionRegistry implements AutoCloseable {
             sessionSlots.release();
         }
         connections.remove(activity.getProcessId());
+    }
+
+    /** From now on, ends the sessions of dropped users, whether they are idle or in the middle of a statement. */
+    public void watchDroppedUsers(UserDirectory users, Supplier<Catalog> catalogs) {
+        scheduleUserCheck(users, catalogs, 0);
+    }
+
+    private void scheduleUserCheck(UserDirectory users, Supplier<Catalog> catalogs, long checkedVersion) {
+        timer.newTimeout(
+                _ -> {
+                    Catalog catalog = catalogs.get();
+                    if (catalog.version() != checkedVersion) {
+                        streamSessions().forEach(session -> terminateIfDropped(session, users, catalog));
+                    }
+                    scheduleUserCheck(users, catalogs, catalog.version());
+                },
+                USER_CHECK_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private static void terminateIfDropped(SessionActivity session, UserDirectory users, Catalog catalog) {
+        Login login = session.getLogin();
+        if (catalog.version() > login.catalogVersion() && users.findUser(catalog, login) == null) {
+            session.terminate(login.createDroppedError());
+        }
     }
 
     Stream<SessionActivity> streamSessions() {

@@ -2,32 +2,49 @@ package dev.tidemark.gateway.session;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.operator.Cursors;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.auth.Login;
+import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.UserDefinition;
+import dev.tidemark.sql.catalog.UserDefinition.Role;
 import dev.tidemark.sql.statement.Action;
+import java.util.List;
 
-/** Checks statements against the role that the session's user has in the gateway's current catalog. */
+/**
+ * Checks statements against the role of the session's user: when they start, and again with each catalog that they run with.
+ * A write commits only under the catalog that it was last planned with, so none commits after its user has lost the role.
+ * For the session's thread only.
+ */
 final class AccessControl {
     private final GatewayServices services;
-    private final String userName;
-    private UserDefinition.Role role = UserDefinition.Role.READ_ONLY;
-    private long catalogVersion = -1;
+    private final SessionActivity activity;
+    private Role role = Role.READ_ONLY;
+    private long catalogVersion;
 
-    AccessControl(GatewayServices services, String userName) {
+    AccessControl(GatewayServices services, SessionActivity activity) {
         this.services = services;
-        this.userName = userName;
+        this.activity = activity;
+        this.catalogVersion = activity.getLogin().catalogVersion() - 1;
+        getRole();
     }
 
     /** Ends the session if its user was dropped. */
-    UserDefinition.Role getRole() {
-        Catalog catalog = services.coordinator().getCatalog();
-        if (catalog.version() != catalogVersion) {
-            UserDefinition user = services.users().findUser(catalog, userName);
+    Role getRole() {
+        return getRole(services.coordinator().getCatalog());
+    }
+
+    /** Returns the role in {@code catalog}, or in a later one that the session has seen. */
+    private Role getRole(Catalog catalog) {
+        if (catalog.version() > catalogVersion) {
+            Login login = activity.getLogin();
+            UserDefinition user = services.users().findUser(catalog, login);
             if (user == null) {
-                throw new ConnectionClosedException(
-                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "user \"" + userName + "\" was dropped");
+                throw new ConnectionClosedException(login.createDroppedError());
             }
             role = user.role();
             catalogVersion = catalog.version();
@@ -36,30 +53,55 @@ final class AccessControl {
     }
 
     void checkStatement(CompiledStatement statement, boolean readOnlyTransaction) {
-        UserDefinition.Role currentRole = getRole();
-        boolean writes = switch (statement.getKind()) {
-            case BLIND_WRITE, READ_DEPENDENT_WRITE, DDL -> true;
-            case QUERY, SUBSCRIBE, SESSION -> false;
-        };
-        if (!writes) {
-            return;
+        Role requiredRole = getRequiredRole(statement);
+        if (getRole().compareTo(requiredRole) < 0) {
+            // The role may just have been granted through another gateway.
+            checkRole(statement, services.coordinator().refreshCatalog(activity.getCancellation()));
         }
-        boolean administrative = statement.getAction() instanceof Action.Ddl ddl && ddl.administrative();
-        if (currentRole == UserDefinition.Role.READ_ONLY
-                || (administrative && currentRole != UserDefinition.Role.ADMINISTRATOR)) {
+        if (readOnlyTransaction && requiredRole != Role.READ_ONLY) {
+            throw new SqlException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "cannot execute " + getCommandName(statement) + " in a read-only transaction");
+        }
+    }
+
+    /** Throws unless the user may run {@code statement} under {@code catalog}. */
+    void checkRole(CompiledStatement statement, Catalog catalog) {
+        Role requiredRole = getRequiredRole(statement);
+        if (getRole(catalog).compareTo(requiredRole) < 0) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "permission denied: %s needs %s, and user \"%s\" is not one"
                             .formatted(
                                     getCommandName(statement),
-                                    administrative ? "an administrator" : "a read-write user",
-                                    userName));
+                                    requiredRole == Role.ADMINISTRATOR ? "an administrator" : "a read-write user",
+                                    activity.getUserName()));
         }
-        if (readOnlyTransaction) {
-            throw new SqlException(
-                    SqlState.READ_ONLY_SQL_TRANSACTION,
-                    "cannot execute " + getCommandName(statement) + " in a read-only transaction");
-        }
+    }
+
+    /**
+     * Returns {@code subscription} without the rows that were written after DROP USER. The gateway's catalog is at least as
+     * recent as each batch.
+     */
+    UpdateCursor guardSubscription(UpdateCursor subscription) {
+        return Cursors.create(
+                () -> {
+                    List<Update> batch = subscription.next();
+                    getRole();
+                    return batch;
+                },
+                subscription::close);
+    }
+
+    private static Role getRequiredRole(CompiledStatement statement) {
+        return switch (statement.getKind()) {
+            case QUERY, SUBSCRIBE, SESSION -> Role.READ_ONLY;
+            case BLIND_WRITE, READ_DEPENDENT_WRITE -> Role.READ_WRITE;
+            case DDL ->
+                statement.getAction() instanceof Action.Ddl ddl && ddl.administrative()
+                        ? Role.ADMINISTRATOR
+                        : Role.READ_WRITE;
+        };
     }
 
     private static String getCommandName(CompiledStatement statement) {

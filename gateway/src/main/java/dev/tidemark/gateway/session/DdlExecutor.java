@@ -12,13 +12,13 @@ import dev.tidemark.gateway.transaction.DdlCommitter;
 import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.DdlStep;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Runs the steps of a DDL statement. Each is a compare-and-set on the catalog version, repeated if other DDL wins. */
 final class DdlExecutor {
@@ -28,14 +28,22 @@ final class DdlExecutor {
     private final UserDirectory users;
     private final Action.Ddl ddl;
     private final StatementContext context;
+    private final Consumer<Catalog> accessCheck;
     private long rowCount;
 
-    DdlExecutor(SessionResources resources, UserDirectory users, Action.Ddl ddl, StatementContext context) {
+    /** {@code accessCheck} throws unless the session's user may run the statement under a catalog. */
+    DdlExecutor(
+            SessionResources resources,
+            UserDirectory users,
+            Action.Ddl ddl,
+            StatementContext context,
+            Consumer<Catalog> accessCheck) {
+        this.accessCheck = accessCheck;
         this.resources = resources;
         this.users = users;
         this.ddl = ddl;
         this.context = context;
-        ddl.settings().forEach(Setting::parseDefault);
+        ddl.settings().forEach(Setting::checkDefault);
     }
 
     /** Returns the number of rows that the steps wrote. */
@@ -77,11 +85,17 @@ final class DdlExecutor {
     private boolean runStep(DdlStep step, boolean last, DdlCommitter committer, Cancellation cancellation) {
         while (true) {
             Catalog catalog = resources.coordinator().refreshCatalog(cancellation);
+            if (step == ddl.steps().getFirst()) {
+                // Later steps only complete or undo what the user was allowed to start.
+                accessCheck.accept(catalog);
+            }
             DdlStep.Result result =
                     step.apply(ddl.administrative() ? users.includeInitialUser(catalog) : catalog, context);
             Catalog changed = result.catalog();
             if (changed != null) {
-                checkAdministratorRemains(changed);
+                if (ddl.administrative()) {
+                    users.checkAdministratorCanLogIn(changed);
+                }
                 Long writtenCount = committer.commitCatalog(
                         changed,
                         result.writes().stream()
@@ -102,14 +116,5 @@ final class DdlExecutor {
     private Statement createWrite(StatementPlan.Write write, Catalog catalog) {
         ExecutablePlan executable = ExecutablePlan.compile(write, catalog);
         return new Statement(_ -> executable, context, null);
-    }
-
-    private void checkAdministratorRemains(Catalog catalog) {
-        if (ddl.administrative()
-                && catalog.users().values().stream()
-                        .noneMatch(user -> user.role() == UserDefinition.Role.ADMINISTRATOR)) {
-            throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the last administrator cannot be dropped or demoted");
-        }
     }
 }

@@ -21,5 +21,4 @@ public record GatewayServices(
         SystemRelations systemRelations,
         GatewayMetrics metrics,
         UserDirectory users,
-        @Nullable SslContext tlsContext,
-        boolean passwordRequired) {}
+        @Nullable SslContext tlsContext) {}

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.session;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.auth.ScramExchange;
 import dev.tidemark.gateway.auth.ScramVerifier;
 import dev.tidemark.gateway.monitor.SessionActivity;
@@ -22,6 +23,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +79,8 @@ final class Handshake {
                     .toException();
         }
         SessionSettings settings = new SessionSettings(collectDefaults(catalog, user, parameters));
-        services.registry().admitSession(activity, userName);
+        services.registry().admitSession(activity, new Login(userName, user.id(), catalog.version()));
+        checkCredentialsUnchanged(activity.getLogin(), user);
         reader.acceptLargeMessages();
         writer.writeAuthentication(Authentication.OK, "");
         writer.writeBackendKeyData(activity.getProcessId(), activity.getSecretKey());
@@ -129,7 +132,7 @@ final class Handshake {
 
     private UserDefinition authenticateUser(String userName, @Nullable UserDefinition user) {
         String storedVerifier = user == null ? null : user.passwordVerifier();
-        if (storedVerifier == null && !services.passwordRequired()) {
+        if (storedVerifier == null && !services.users().passwordRequired()) {
             if (user == null) {
                 throw new SqlException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "user \"" + userName + "\" does not exist");
@@ -137,17 +140,30 @@ final class Handshake {
             return user;
         }
         ScramVerifier verifier =
-                storedVerifier == null ? ScramVerifier.createDecoy(userName) : ScramVerifier.parse(storedVerifier);
+                storedVerifier == null ? services.users().createDecoy(userName) : ScramVerifier.parse(storedVerifier);
         ScramExchange exchange = new ScramExchange(
                 verifier, exchangeMessages(Authentication.SASL, ScramExchange.MECHANISM_NAME + "\0\0"));
         String finalMessage =
                 exchange.verifyProof(exchangeMessages(Authentication.SASL_CONTINUE, exchange.getServerFirstMessage()));
         if (finalMessage == null || user == null) {
-            throw new SqlException(
-                    SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + userName + "\"");
+            throw createPasswordFailure(userName);
         }
         writer.writeAuthentication(Authentication.SASL_FINAL, finalMessage);
         return user;
+    }
+
+    /** The client decides how long an exchange takes, and the user may be dropped or get a new password meanwhile. */
+    private void checkCredentialsUnchanged(Login login, UserDefinition authenticated) {
+        UserDefinition current =
+                services.users().findUser(services.coordinator().getCatalog(), login);
+        if (current == null || !Objects.equals(current.passwordVerifier(), authenticated.passwordVerifier())) {
+            throw createPasswordFailure(login.userName());
+        }
+    }
+
+    private static SqlException createPasswordFailure(String userName) {
+        return new SqlException(
+                SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + userName + "\"");
     }
 
     private byte[] exchangeMessages(Authentication kind, String data) {
@@ -162,7 +178,7 @@ final class Handshake {
     private Map<String, String> collectDefaults(Catalog catalog, UserDefinition user, Map<String, String> parameters) {
         Map<String, String> defaults = new HashMap<>(catalog.settings());
         defaults.putAll(user.settings());
-        defaults.replaceAll(Setting::parseDefault);
+        defaults.replaceAll(Setting::parseStoredDefault);
         defaults.putAll(StartupOptions.parseSettings(parameters));
         defaults.put(Setting.SESSION_ID.getKey(), activity.getSessionId());
         defaults.put(Setting.BACKEND_PID.getKey(), Integer.toString(activity.getProcessId()));

@@ -49,7 +49,7 @@ final class Session implements AutoCloseable {
         this.writer = writer;
         this.activity = activity;
         this.settings = settings;
-        AccessControl access = new AccessControl(services, activity.getUserName());
+        AccessControl access = new AccessControl(services, activity);
         SessionResources resources = new SessionResources(
                 services.coordinator(),
                 services.admission(),

@@ -81,6 +81,7 @@ final class StatementExecutor {
             startPortal(portal, maxRowCount, position);
             return;
         }
+        access.getRole();
         machine.demandResults("resuming a portal");
         results.sendDescription(portal);
         if (portal.getState() == Portal.State.SUSPENDED) {
@@ -218,8 +219,8 @@ final class StatementExecutor {
         CapacityPool streams = resources.admission().streams();
         streams.acquire(1, resources.activity().getCancellation());
         try {
-            Subscription rows = Subscription.open(
-                    resources.coordinator(), resources.activity().getCancellation(), request);
+            UpdateCursor rows = access.guardSubscription(Subscription.open(
+                    resources.coordinator(), resources.activity().getCancellation(), request));
             return new StatementResult(0, Cursors.withCloseAction(rows, () -> streams.release(1)));
         } catch (RuntimeException e) {
             streams.release(1);
@@ -248,7 +249,8 @@ final class StatementExecutor {
     }
 
     private void executeDdl(Portal portal, Action.Ddl ddl, StatementContext context, Position position) {
-        DdlExecutor executor = new DdlExecutor(resources, services.users(), ddl, context);
+        DdlExecutor executor = new DdlExecutor(
+                resources, services.users(), ddl, context, catalog -> access.checkRole(portal.getPlan(), catalog));
         Runnable interruptCheck = resources.activity().getCancellation()::throwIfCancelled;
         machine.runDdl(
                 () -> position == Position.LAST_IN_QUERY
@@ -257,9 +259,15 @@ final class StatementExecutor {
         results.sendCompletion(portal, ResultWriter.formatTag(portal, executor.getRowCount()));
     }
 
-    private static Statement createStatement(
+    private Statement createStatement(
             Portal portal, int partIndex, StatementContext context, @Nullable UpdateCursor input) {
-        return new Statement(catalog -> portal.getExecutable(catalog, partIndex), context, input);
+        return new Statement(
+                catalog -> {
+                    access.checkRole(portal.getPlan(), catalog);
+                    return portal.getExecutable(catalog, partIndex);
+                },
+                context,
+                input);
     }
 
     private static @Nullable Long evaluateTimestamp(@Nullable Expression expression, StatementContext context) {

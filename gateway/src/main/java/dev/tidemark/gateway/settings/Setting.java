@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +91,6 @@ public enum Setting {
             IN_HOT_STANDBY);
 
     private static final int MAX_VALUE_LENGTH = 4096;
-    private static final int MAX_NAME_LENGTH = 128;
     private static final Map<String, Setting> BY_KEY = Maps.uniqueIndex(List.of(values()), Setting::getKey);
 
     private final String displayName;
@@ -124,8 +124,22 @@ public enum Setting {
         return BY_KEY.get(key);
     }
 
+    /** Checks a default that ALTER USER or ALTER SYSTEM stores or, if {@code value} is empty, removes. */
+    public static void checkDefault(String key, Optional<String> value) {
+        if (value.isPresent()) {
+            parseDefault(key, value.get());
+        } else if (!SettingNames.isOutsideProductPrefix(key)) {
+            getParser(key);
+        }
+    }
+
+    /** As {@link #parseDefault}, but accepts any application's setting, so that a stored name cannot prevent logins. */
+    public static String parseStoredDefault(String key, String value) {
+        return SettingNames.isOutsideProductPrefix(key) ? value : parseDefault(key, value);
+    }
+
     /** Returns the canonical form of a value that may be stored as a default of a connection, a user or the cluster. */
-    public static String parseDefault(String key, String value) {
+    static String parseDefault(String key, String value) {
         if (key.equals(REQUEST_ID.key) || key.equals(TRANSACTION_READ_ONLY.key)) {
             throw new SqlException(
                     SqlState.CANT_CHANGE_RUNTIME_PARAM,
@@ -157,7 +171,7 @@ public enum Setting {
     static UnaryOperator<String> getParser(String key) {
         Setting setting = BY_KEY.get(key);
         if (setting == null) {
-            if (key.indexOf('.') <= 0 || key.startsWith("tidemark.") || key.length() > MAX_NAME_LENGTH) {
+            if (!SettingNames.isApplicationName(key)) {
                 throw createUnrecognized(key);
             }
             return UnaryOperator.identity();
@@ -169,7 +183,11 @@ public enum Setting {
     }
 
     static SqlException createUnrecognized(String key) {
-        return new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + key + "\"");
+        SqlError error = SqlError.of(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + key + "\"");
+        return SettingNames.findIntendedKey(key)
+                .map(intended -> error.withHint("Perhaps you meant \"" + intended + "\"."))
+                .orElse(error)
+                .toException();
     }
 
     private static String parseIsolationLevel(String text) {

@@ -1,5 +1,6 @@
 package dev.tidemark.server.local;
 
+import dev.tidemark.server.FilePermissions;
 import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.Polling;
 import dev.tidemark.server.config.NodeConfig;
@@ -104,7 +105,7 @@ public record LocalNode(Path clusterDirectory, int id) {
     }
 
     private Process startProcess() throws IOException {
-        Files.createDirectories(getLogFile().getParent());
+        FilePermissions.createPrivateDirectory(clusterDirectory.resolve("logs"));
         List<String> command = Jvm.createNodeCommand(getJvmOptionsFile(), getConfigFile());
         if (Files.isExecutable(SETSID)) {
             command.addFirst(SETSID.toString());

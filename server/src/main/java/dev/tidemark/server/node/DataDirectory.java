@@ -2,6 +2,7 @@ package dev.tidemark.server.node;
 
 import com.google.common.hash.Hashing;
 import dev.tidemark.server.AtomicFiles;
+import dev.tidemark.server.FilePermissions;
 import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.config.NodeConfig;
 import java.io.IOException;
@@ -35,11 +36,13 @@ final class DataDirectory implements AutoCloseable {
     }
 
     static DataDirectory open(NodeConfig config) throws IOException {
+        FilePermissions.createPrivateDirectory(config.dataDirectory());
         DataDirectory directory = new DataDirectory(
                 config.dataDirectory(),
                 ProcessLock.acquire(config.dataDirectory().resolve("lock"), LOCK_TIMEOUT));
         try {
             directory.checkIdentity(config);
+            directory.restrictSubdirectories();
         } catch (IOException | RuntimeException failure) {
             directory.close();
             throw failure;
@@ -89,6 +92,15 @@ final class DataDirectory implements AutoCloseable {
     @Override
     public void close() throws IOException {
         lock.close();
+    }
+
+    /** Either may be a link to another disk, which the mode of this directory does not protect. */
+    private void restrictSubdirectories() throws IOException {
+        for (Path subdirectory : List.of(getLogDirectory(), getWorkerDirectory())) {
+            if (Files.exists(subdirectory)) {
+                FilePermissions.createPrivateDirectory(subdirectory.toRealPath());
+            }
+        }
     }
 
     /** The identity is stored twice, so that damage to one copy loses nothing. */

@@ -1,10 +1,12 @@
 package dev.tidemark.server.security;
 
 import dev.tidemark.gateway.GatewayOptions;
+import dev.tidemark.server.FilePermissions;
 import dev.tidemark.server.OperatorException;
 import dev.tidemark.transport.MutualTls;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
@@ -18,7 +20,8 @@ public record SecurityDirectory(Path path) {
 
     public MutualTls loadMutualTls() {
         try {
-            return MutualTls.load(requireFile(CERTIFICATE_FILE), requireFile(KEY_FILE), requireFile(AUTHORITY_FILE));
+            return MutualTls.load(
+                    requireFile(CERTIFICATE_FILE), requireSecretFile(KEY_FILE), requireFile(AUTHORITY_FILE));
         } catch (SSLException | IllegalArgumentException invalid) {
             throw createError(String.valueOf(invalid.getMessage()));
         }
@@ -26,11 +29,11 @@ public record SecurityDirectory(Path path) {
 
     /** Returns the context for connections from SQL clients, which authenticate by password. */
     public SslContext loadSqlContext() throws IOException {
-        return GatewayOptions.loadTlsContext(requireFile(CERTIFICATE_FILE), requireFile(KEY_FILE));
+        return GatewayOptions.loadTlsContext(requireFile(CERTIFICATE_FILE), requireSecretFile(KEY_FILE));
     }
 
     public String loadAdminVerifier() throws IOException {
-        return Files.readString(requireFile(VERIFIER_FILE)).strip();
+        return Files.readString(requireSecretFile(VERIFIER_FILE)).strip();
     }
 
     public Path getAuthorityFile() {
@@ -41,6 +44,17 @@ public record SecurityDirectory(Path path) {
         Path file = path.resolve(name);
         if (!Files.isReadable(file)) {
             throw createError("cannot read " + name);
+        }
+        return file;
+    }
+
+    /** Copying a file to its host can widen its mode. A group may keep access, as for a file that root owns. */
+    private Path requireSecretFile(String name) {
+        Path file = requireFile(name);
+        try {
+            FilePermissions.restrictPermissions(file, "rwxrwx---");
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         }
         return file;
     }

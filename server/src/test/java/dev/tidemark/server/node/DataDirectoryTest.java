@@ -10,6 +10,8 @@ import dev.tidemark.server.config.TestSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +33,21 @@ class DataDirectoryTest {
                 .hasMessageContainingAll("cluster-name=test", "cluster-name=other");
         assertThatThrownBy(() -> open(TestSettings.create(path).set(Setting.ID, 2)))
                 .hasMessageContainingAll("id=1", "id=2");
+    }
+
+    @Test
+    void closesNewAndExistingDirectoriesToOtherUsers(@TempDir Path otherDisk) throws IOException {
+        Files.createSymbolicLink(path.resolve("worker"), otherDisk);
+        List<Path> existing = List.of(path, otherDisk);
+        for (Path directory : existing) {
+            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+        }
+        open(TestSettings.create(path)).close();
+        open(TestSettings.create(path.resolve("new"))).close();
+        for (Path directory : List.of(path, otherDisk, path.resolve("new"))) {
+            assertThat(Files.getPosixFilePermissions(directory))
+                    .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+        }
     }
 
     @Test

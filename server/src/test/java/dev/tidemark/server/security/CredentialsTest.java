@@ -51,6 +51,22 @@ class CredentialsTest {
     }
 
     @Test
+    void closesCopiedSecretsToOtherUsers() throws Exception {
+        SecurityDirectory host = credentials.addHost("localhost");
+        List<Path> secrets =
+                List.of(host.path().resolve("node.key"), host.path().resolve("admin.verifier"));
+        for (Path secret : secrets) {
+            assertThat(Files.getPosixFilePermissions(secret)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+            Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-r--r--"));
+        }
+        host.loadMutualTls();
+        host.loadAdminVerifier();
+        for (Path secret : secrets) {
+            assertThat(Files.getPosixFilePermissions(secret)).isEqualTo(PosixFilePermissions.fromString("rw-r-----"));
+        }
+    }
+
+    @Test
     void refusesAClientWithoutTls() {
         assertRefused(tls, null);
     }

@@ -3,13 +3,42 @@ package dev.tidemark.sql.catalog;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A user. {@code passwordVerifier} is a SCRAM-SHA-256 verifier, never a password. */
+/**
+ * A user.
+ *
+ * @param passwordVerifier a SCRAM-SHA-256 verifier, never a password
+ * @param id distinguishes users that have had the same name. It is random, so that it stays distinct after a restore, and 0
+ *     for the first administrator and for users stored by release 0.2.0 or earlier.
+ * @param passwordAssigned whether a statement has set or removed the password
+ */
 public record UserDefinition(
-        String name, Role role, @Nullable String passwordVerifier, Map<String, String> settings) {
-    /** What a user may do. */
+        String name,
+        Role role,
+        @Nullable String passwordVerifier,
+        Map<String, String> settings,
+        long id,
+        boolean passwordAssigned) {
+    /** What a user may do. Each role includes those before it. */
     public enum Role {
         READ_ONLY,
         READ_WRITE,
         ADMINISTRATOR
+    }
+
+    /** Returns a first administrator, whose password comes from the configuration of the nodes. */
+    public UserDefinition(String name, Role role, @Nullable String passwordVerifier, Map<String, String> settings) {
+        this(name, role, passwordVerifier, settings, 0, false);
+    }
+
+    public UserDefinition withRole(Role newRole) {
+        return new UserDefinition(name, newRole, passwordVerifier, settings, id, passwordAssigned);
+    }
+
+    public UserDefinition withPassword(@Nullable String newVerifier) {
+        return new UserDefinition(name, role, newVerifier, settings, id, true);
+    }
+
+    public UserDefinition withSettings(Map<String, String> newSettings) {
+        return new UserDefinition(name, role, passwordVerifier, newSettings, id, passwordAssigned);
     }
 }

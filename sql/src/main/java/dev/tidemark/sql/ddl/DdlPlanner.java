@@ -23,6 +23,7 @@ import dev.tidemark.sql.view.MaterializedViews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -93,8 +94,8 @@ public final class DdlPlanner {
                         List.of(createStep(
                                 (editor, _) -> new UserEditor(editor).applyStatement(statement, passwordEncoder))),
                         null,
-                        statement instanceof Definition.SetSettingDefault set && set.value() != null
-                                ? Map.of(set.name(), set.value())
+                        statement instanceof Definition.SetSettingDefault set
+                                ? Map.of(set.name(), Optional.ofNullable(set.value()))
                                 : Map.of(),
                         true);
         };

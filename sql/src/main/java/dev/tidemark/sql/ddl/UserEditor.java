@@ -7,6 +7,7 @@ import dev.tidemark.sql.syntax.Definition;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 
 /** Changes users and the defaults of settings. */
@@ -27,7 +28,13 @@ final class UserEditor {
                     throw new SqlException(SqlState.DUPLICATE_OBJECT, "role \"" + create.name() + "\" already exists");
                 }
                 applyOptions(
-                        new UserDefinition(create.name(), UserDefinition.Role.READ_ONLY, null, Map.of()),
+                        new UserDefinition(
+                                create.name(),
+                                UserDefinition.Role.READ_ONLY,
+                                null,
+                                Map.of(),
+                                ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
+                                true),
                         create.options(),
                         passwordEncoder);
             }
@@ -47,19 +54,13 @@ final class UserEditor {
 
     private void applyOptions(
             UserDefinition user, Definition.UserOptions options, UnaryOperator<String> passwordEncoder) {
-        String verifier = user.passwordVerifier();
+        UserDefinition changed = user.withRole(Objects.requireNonNullElse(options.role(), user.role()));
         if (options.setsPassword()) {
-            verifier = options.password() == null || options.password().isEmpty()
-                    ? null
-                    : passwordEncoder.apply(options.password());
+            String password = options.password();
+            changed = changed.withPassword(
+                    password == null || password.isEmpty() ? null : passwordEncoder.apply(password));
         }
-        users.put(
-                user.name(),
-                new UserDefinition(
-                        user.name(),
-                        Objects.requireNonNullElse(options.role(), user.role()),
-                        verifier,
-                        user.settings()));
+        users.put(user.name(), changed);
     }
 
     private void setDefault(Definition.SetSettingDefault set) {
@@ -70,7 +71,7 @@ final class UserEditor {
         UserDefinition user = getUser(set.userName());
         Map<String, String> settings = new TreeMap<>(user.settings());
         settings.compute(set.name(), (_, _) -> set.value());
-        users.put(user.name(), new UserDefinition(user.name(), user.role(), user.passwordVerifier(), settings));
+        users.put(user.name(), user.withSettings(settings));
     }
 
     private UserDefinition getUser(String name) {

@@ -8,6 +8,7 @@ import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.SessionCommand;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a session does to execute a statement. Expressions outside a plan read no columns. */
@@ -58,10 +59,11 @@ public sealed interface Action {
      * Changes the catalog. Each step is applied to the latest catalog and committed, and applied again if the catalog changed meanwhile.
      *
      * @param undo the step to commit if a step other than the first fails
-     * @param settings the setting defaults that the statement stores, which the session must validate first
+     * @param settings the setting defaults that the statement stores or, if empty, removes, which the session must validate first
      * @param administrative whether only an administrator may run it
      */
-    record Ddl(List<DdlStep> steps, @Nullable DdlStep undo, Map<String, String> settings, boolean administrative)
+    record Ddl(
+            List<DdlStep> steps, @Nullable DdlStep undo, Map<String, Optional<String>> settings, boolean administrative)
             implements Action {}
 
     record Session(SessionCommand command) implements Action {}

@@ -94,14 +94,14 @@ class DdlPlannerTest {
     void usersAreReadOnlyByDefaultAndTheLastAdministratorStays() {
         fixture.applyDdl(
                 "CREATE USER analyst PASSWORD 'secret'; CREATE USER chief ADMINISTRATOR; ALTER USER analyst SET timezone = 'UTC'");
-        assertThat(fixture.getCatalog().users())
-                .containsEntry(
+        assertThat(fixture.getCatalog().users().get("analyst"))
+                .usingRecursiveComparison()
+                .ignoringFields("id", "passwordAssigned")
+                .isEqualTo(new UserDefinition(
                         "analyst",
-                        new UserDefinition(
-                                "analyst",
-                                UserDefinition.Role.READ_ONLY,
-                                "verifier of 6 characters",
-                                Map.of("timezone", "UTC")));
+                        UserDefinition.Role.READ_ONLY,
+                        "verifier of 6 characters",
+                        Map.of("timezone", "UTC")));
         assertThat(fixture.describeError("ALTER USER chief READ WRITE"))
                 .isEqualTo("55000 cannot remove the last administrator");
         assertThat(((Action.Ddl) fixture.planStatement("ALTER SYSTEM SET timezone = 'UTC'")

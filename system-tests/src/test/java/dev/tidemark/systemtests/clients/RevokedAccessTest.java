@@ -1,0 +1,97 @@
+package dev.tidemark.systemtests.clients;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.gateway.WireClient;
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An administrator revokes access through one gateway while the user has work in progress on another. */
+class RevokedAccessTest extends ThreeNodeFixture {
+    private static final String DROP = "DROP USER operator";
+    private static final String DEMOTE = "ALTER USER operator READ ONLY";
+    private static final String REPLACE = DROP + "; CREATE USER operator ADMINISTRATOR";
+
+    /** Makes {@link WireClient#readUntil} read to the end of the connection. */
+    private static final char NO_MESSAGE_TYPE = 0;
+
+    private Connection administrator;
+    private WireClient operator;
+
+    @BeforeEach
+    void createUser() throws SQLException {
+        administrator = cluster.connect(1);
+        executeAll(
+                administrator,
+                "CREATE TABLE orders (id int PRIMARY KEY)",
+                "INSERT INTO orders VALUES (1), (2)",
+                "CREATE USER operator READ WRITE");
+        operator = WireClient.connect(cluster.getSqlPort(2), "user", "operator");
+    }
+
+    @AfterEach
+    void dropUser() throws SQLException {
+        operator.close();
+        executeAll(administrator, "DROP TABLE orders", "DROP USER IF EXISTS operator");
+        administrator.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {DROP, DEMOTE, REPLACE})
+    void refusesTheNextWrite(String revocation) throws SQLException {
+        assertThat(operator.runQuery("DELETE FROM orders WHERE id = 3")).isEqualTo("C(DELETE 0) Z(I)");
+        executeAll(administrator, revocation);
+        assertNothingCommitted(operator.runQuery("DELETE FROM orders WHERE id = 1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {DROP, DEMOTE, REPLACE})
+    void refusesToCommitAnOpenTransaction(String revocation) throws SQLException {
+        assertThat(operator.runQuery("BEGIN; INSERT INTO orders VALUES (3)")).endsWith("Z(T)");
+        executeAll(administrator, revocation);
+        assertNothingCommitted(operator.runQuery("COMMIT"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {DROP, DEMOTE, REPLACE})
+    void refusesToCommitARunningCopy(String revocation) throws SQLException {
+        assertThat(operator.addMessage('Q', "COPY orders FROM STDIN").readUntil('G'))
+                .isEqualTo("G");
+        operator.addCopyData("3\n").send();
+        executeAll(administrator, revocation);
+        assertNothingCommitted(operator.addMessage('c').readUntilReady());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {DROP, REPLACE})
+    void deliversNoRowThatIsWrittenAfterTheDrop(String revocation) throws SQLException {
+        operator.addMessage('Q', "SUBSCRIBE orders").readUntil('D');
+        executeAll(administrator, revocation, "INSERT INTO orders VALUES (777)");
+        assertThat(operator.readUntil(NO_MESSAGE_TYPE)).endsWith("E(28000) EOF").doesNotContain(",777)");
+    }
+
+    @Test
+    void closesASuspendedCursor() throws SQLException {
+        operator.runQuery("BEGIN");
+        assertThat(operator.addParse("", "SELECT id FROM orders ORDER BY id")
+                        .addBind("cursor", "")
+                        .addExecute("cursor", 1)
+                        .sync())
+                .isEqualTo("1 2 D(1) s Z(T)");
+        executeAll(administrator, DROP);
+        assertThat(operator.readUntilReady()).isEqualTo("E(28000) EOF");
+    }
+
+    private void assertNothingCommitted(String transcript) throws SQLException {
+        assertThat(transcript).matches("E\\((28000|42501|40001)\\) Z\\(I\\)|(E\\(28000\\) )?EOF");
+        assertThat(readLong(administrator, "SELECT sum(id) FROM orders")).isEqualTo(3);
+    }
+}
