@@ -8,8 +8,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The cancellation state of one statement. Any thread may cancel; the threads that run the statement poll or wait. */
 public final class Cancellation {
+    /** Operators poll once per row, so this is the cost of passing a row through an operator. */
+    private static final int STEPS_PER_POLL = 4;
+
     private final Set<CompletableFuture<?>> waiters = ConcurrentHashMap.newKeySet(1);
     private volatile @Nullable SqlError reason;
+    private final @Nullable WorkBudget budget;
+
+    public Cancellation() {
+        budget = null;
+    }
+
+    /** Creates the state of a statement that runs on one thread, and also ends when its polls have used up {@code budget}. */
+    public Cancellation(WorkBudget budget) {
+        this.budget = budget;
+    }
 
     public void cancel(SqlError error) {
         reason = error;
@@ -24,6 +37,9 @@ public final class Cancellation {
         SqlError error = reason;
         if (error != null) {
             throw error.toException();
+        }
+        if (budget != null) {
+            budget.chargeSteps(STEPS_PER_POLL);
         }
     }
 

@@ -1,10 +1,10 @@
 package dev.tidemark.commit.sequencer;
 
-import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.WorkBudget;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -136,16 +136,14 @@ final class ChangeRing {
     /**
      * Returns a table's changes from its {@code newestSequence} back to {@code minSequence}, which must be in the ring.
      *
-     * @throws TooLargeException if they are more than {@code maxCount}
+     * <p>Each is charged to {@code scanBudget}.
      */
-    LongArrayList listTableChanges(long minSequence, long newestSequence, int maxCount) {
+    LongArrayList listTableChanges(long minSequence, long newestSequence, WorkBudget scanBudget) {
         LongArrayList sequences = new LongArrayList();
         for (long sequence = newestSequence;
                 sequence >= minSequence;
                 sequence = slots[getSlot(sequence) + PREVIOUS_IN_TABLE]) {
-            if (sequences.size() == maxCount) {
-                throw new TooLargeException();
-            }
+            scanBudget.chargeSteps(FoldBudgets.STEPS_PER_CHANGE);
             sequences.add(sequence);
         }
         return sequences;

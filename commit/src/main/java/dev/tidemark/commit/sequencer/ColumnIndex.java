@@ -3,6 +3,7 @@ package dev.tidemark.commit.sequencer;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.core.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -53,12 +54,12 @@ final class ColumnIndex {
     /**
      * Makes the index hold the table's changes from {@code minSequence} to {@code newestSequence}.
      *
-     * @throws TooLargeException if that takes more than {@code maxAddedCount} new changes, or they do not fit
+     * @throws TooLargeException if they do not fit
      */
-    void indexChanges(long minSequence, long newestSequence, int maxAddedCount) {
+    void indexChanges(long minSequence, long newestSequence, WorkBudget scanBudget) {
         boolean continues = firstSequence <= minSequence && minSequence <= lastSequence + 1;
         LongArrayList added =
-                ring.listTableChanges(continues ? lastSequence + 1 : minSequence, newestSequence, maxAddedCount);
+                ring.listTableChanges(continues ? lastSequence + 1 : minSequence, newestSequence, scanBudget);
         if (!continues) {
             oldestEntry = nextEntry;
             firstSequence = minSequence;

@@ -22,6 +22,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.Dataflow;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
@@ -39,15 +40,6 @@ import org.slf4j.LoggerFactory;
 /** Brings a commit request from its read timestamp to the end of the tail, with the evaluator that gateways use. */
 final class Folder {
     private static final Logger LOGGER = LoggerFactory.getLogger(Folder.class);
-
-    /** The changes that one read may examine, which takes a few milliseconds. */
-    private static final int MAX_DECODED_COUNT = 16_384;
-
-    /**
-     * The same for a request that asks for a reservation. That does not defer the changes outside its reads, so on a table with
-     * heavy ingest the request would exceed the lower limit in every attempt.
-     */
-    private static final int MAX_RETRY_DECODED_COUNT = 16 * MAX_DECODED_COUNT;
 
     private final Tail tail;
     private final ContentionTracker contention;
@@ -89,20 +81,22 @@ final class Folder {
     @Nullable
     Result foldRequest(CommitRequest request, ClusterState state, long timestamp) {
         Catalog catalog = state.catalog();
+        FoldBudgets budgets = FoldBudgets.create(request);
         try {
-            if (hasConflict(request.reads().validated(), request, catalog)) {
+            if (hasConflict(request.reads().validated(), request, catalog, budgets)) {
                 return null;
             }
-            if (!mayHaveConflict(request, catalog)) {
+            if (!mayHaveConflict(request, catalog, budgets)) {
                 return Result.ofUnchanged(request);
             }
-            return switch (request.reads().folding()) {
-                case BY_ROW -> foldByRow(request, catalog, timestamp);
-                case REEVALUATE -> reevaluateRequest(request, catalog, timestamp);
-                case LINEAR -> foldLinear(request, state, timestamp);
-                case NONE -> null;
-            };
-        } catch (TooLargeException | SqlException e) {
+            return budgets.evaluation()
+                    .<@Nullable Result>run(() -> switch (request.reads().folding()) {
+                        case BY_ROW -> foldByRow(request, catalog, timestamp, budgets);
+                        case REEVALUATE -> reevaluateRequest(request, catalog, timestamp, budgets);
+                        case LINEAR -> foldLinear(request, state, timestamp, budgets);
+                        case NONE -> null;
+                    });
+        } catch (TooLargeException | WorkBudget.ExhaustedException | SqlException e) {
             return null;
         } catch (RuntimeException | StackOverflowError e) {
             // Folding has changed no state, and the gateway will meet and report the same defect when it catches up.
@@ -111,20 +105,16 @@ final class Folder {
         }
     }
 
-    private static int getDecodingLimit(CommitRequest request) {
-        return request.reservation() == null ? MAX_DECODED_COUNT : MAX_RETRY_DECODED_COUNT;
-    }
-
     /** Returns whether {@code request} depends on changes that the tail does not hold, such as those of a staged commit. */
     boolean isFarBehind(CommitRequest request, Catalog catalog) {
         return request.reads().listDependencies().stream()
                 .anyMatch(spec -> tail.lacksChanges(spec, catalog.getTable(spec.tableId()), request.readTimestamp()));
     }
 
-    private boolean hasConflict(List<ReadSpec> specs, CommitRequest request, Catalog catalog) {
+    private boolean hasConflict(List<ReadSpec> specs, CommitRequest request, Catalog catalog, FoldBudgets budgets) {
         for (ReadSpec spec : specs) {
             TableDefinition table = catalog.getTable(spec.tableId());
-            List<Update> updates = tail.selectUpdates(spec, table, request.readTimestamp(), getDecodingLimit(request));
+            List<Update> updates = tail.selectUpdates(spec, table, request.readTimestamp(), budgets.scan());
             if (!updates.isEmpty()) {
                 recordConflict(table, updates);
                 return true;
@@ -134,11 +124,11 @@ final class Folder {
     }
 
     /** The answer is exact for live reads, and for carried reads may be a false positive. */
-    private boolean mayHaveConflict(CommitRequest request, Catalog catalog) {
-        return hasConflict(request.reads().live(), request, catalog)
+    private boolean mayHaveConflict(CommitRequest request, Catalog catalog, FoldBudgets budgets) {
+        return hasConflict(request.reads().live(), request, catalog, budgets)
                 || request.reads()
                         .carried()
-                        .mayHaveChanged(new TailFilter(tail, request.readTimestamp(), getDecodingLimit(request)));
+                        .mayHaveChanged(new TailFilter(tail, request.readTimestamp(), budgets.scan()));
     }
 
     private void recordConflict(TableDefinition table, List<Update> updates) {
@@ -146,12 +136,13 @@ final class Folder {
         contention.recordConflict(table, table.encodePrimaryKey(row), row);
     }
 
-    private @Nullable Result foldByRow(CommitRequest request, Catalog catalog, long timestamp) {
-        Result result = new RowFolder(tail, plans, contention, request, catalog, getDecodingLimit(request)).foldRows();
-        return result != null ? result : reevaluateRequest(request, catalog, timestamp);
+    private @Nullable Result foldByRow(CommitRequest request, Catalog catalog, long timestamp, FoldBudgets budgets) {
+        Result result = new RowFolder(tail, plans, contention, request, catalog, budgets).foldRows();
+        return result != null ? result : reevaluateRequest(request, catalog, timestamp, budgets);
     }
 
-    private @Nullable Result reevaluateRequest(CommitRequest request, Catalog catalog, long timestamp) {
+    private @Nullable Result reevaluateRequest(
+            CommitRequest request, Catalog catalog, long timestamp, FoldBudgets budgets) {
         List<CarriedRead> reads = request.reads().carried().decode();
         Map<ReadSpec, List<Update>> changesByRead = new IdentityHashMap<>(reads.size());
         long updateCount = 0;
@@ -160,7 +151,7 @@ final class Folder {
             TableDefinition table = catalog.getTable(spec.tableId());
             List<Update> updates = WorkingSet.isHint(spec)
                     ? List.of()
-                    : tail.selectUpdates(spec, table, request.readTimestamp(), getDecodingLimit(request));
+                    : tail.selectUpdates(spec, table, request.readTimestamp(), budgets.scan());
             if (updateCount == 0 && !updates.isEmpty()) {
                 recordConflict(table, updates);
             }
@@ -170,9 +161,11 @@ final class Folder {
         if (updateCount == 0) {
             return Result.ofUnchanged(request);
         }
+        budgets.chargeRows(updateCount);
+        reads.forEach(read -> budgets.chargeRows(read.rows().size()));
         WorkingSet workingSet = WorkingSet.of(reads);
         changesByRead.forEach((spec, updates) -> workingSet.applyChanges(spec, Updates.accumulate(spec, updates)));
-        TailHost host = new TailHost(tail, catalog, getDecodingLimit(request));
+        TailHost host = new TailHost(tail, catalog, budgets);
         try (LiveTransaction transaction = new LiveTransaction(host, catalog, timestamp, workingSet, true)) {
             request.statements().forEach(statement -> transaction.add(createStatement(statement, request, catalog)));
             transaction.evaluateStatements();
@@ -202,11 +195,12 @@ final class Folder {
                 : LiveStatement.createFailed(Objects.requireNonNull(request.error()));
     }
 
-    private @Nullable Result foldLinear(CommitRequest request, ClusterState state, long timestamp) {
+    private @Nullable Result foldLinear(
+            CommitRequest request, ClusterState state, long timestamp, FoldBudgets budgets) {
         CommitRequest.StatementRequest statement = request.statements().getFirst();
         Program program = Program.decode(Objects.requireNonNull(statement.program()));
         ExecutablePlan plan = plans.getPlan(program.plan(), request, state.catalog());
-        TailHost host = new TailHost(tail, state.catalog(), getDecodingLimit(request));
+        TailHost host = new TailHost(tail, state.catalog(), budgets);
         List<Update> outputs = new ArrayList<>();
         try (Dataflow dataflow =
                 plan.getDataflow().resume(host.createEnvironment(program.context()), request.readTimestamp())) {
@@ -238,7 +232,7 @@ final class Folder {
         return new Result(List.of(EncodedEffect.encode(effect)), null, corrections.copyChunks(), host.getUpdateCount());
     }
 
-    private record TailFilter(Tail tail, long afterTimestamp, int maxDecodedCount)
+    private record TailFilter(Tail tail, long afterTimestamp, WorkBudget scanBudget)
             implements CarriedReads.ChangeFilter {
         @Override
         public boolean mayHaveChangedTable(int tableId) {
@@ -252,7 +246,7 @@ final class Folder {
 
         @Override
         public IntPredicate createColumnFilter(int tableId, List<Integer> columns) {
-            return tail.createColumnFilter(tableId, columns, afterTimestamp, maxDecodedCount);
+            return tail.createColumnFilter(tableId, columns, afterTimestamp, scanBudget);
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The plans that gateways have sent, by digest. A plan is compiled when a fold first needs it. */
 final class PlanRegistry {
     private static final int MAX_PLAN_BYTES = 4 << 20;
+    private static final int PLAN_BYTES_PER_STEP = 2;
 
     private final Cache<PlanDigest, Entry> entries = Caffeine.newBuilder()
             .maximumWeight(MAX_PLAN_BYTES)
@@ -61,6 +63,7 @@ final class PlanRegistry {
 
         ExecutablePlan getPlan(Catalog catalog) {
             if (plan == null || catalogVersion != catalog.version()) {
+                WorkBudget.chargeActive(encoded.getLength() / PLAN_BYTES_PER_STEP);
                 plan = ExecutablePlan.decode(encoded, catalog);
                 inPlacePlan = null;
                 catalogVersion = catalog.version();

@@ -8,7 +8,6 @@ import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.dataflow.source.RowSelector;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -169,7 +168,7 @@ final class Reservations {
             grantMicros = nowMicros;
             expiryMicros = nowMicros + Math.min(terms.timeoutMicros(), MAX_TIMEOUT_MICROS);
             for (ReadSpec spec : request.reads().listDependencies()) {
-                selectorsByTable.merge(spec.tableId(), RowSelector.compile(spec)::matches, Predicate::or);
+                selectorsByTable.merge(spec.tableId(), FoldBudgets.compileReservedRead(spec), Predicate::or);
                 if (!(spec.condition() instanceof KeyCondition.Equal)) {
                     wideTableIds.add(spec.tableId());
                 }

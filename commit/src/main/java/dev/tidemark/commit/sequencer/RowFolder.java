@@ -48,12 +48,11 @@ final class RowFolder {
     private final ContentionTracker contention;
     private final CommitRequest request;
     private final Catalog catalog;
-    private final int maxDecodedCount;
+    private final FoldBudgets budgets;
     /** The version that the statements so far have left of each stale row that one of them has examined. */
     private final Map<TableKey, Optional<Row>> ownVersions = new LinkedHashMap<>();
 
     private long updateCount;
-    private long examinedCount;
     private long evaluatedBytes;
 
     private record TableKey(int tableId, Bytes key) {}
@@ -67,16 +66,16 @@ final class RowFolder {
             ContentionTracker contention,
             CommitRequest request,
             Catalog catalog,
-            int maxDecodedCount) {
+            FoldBudgets budgets) {
         this.tail = tail;
         this.plans = plans;
         this.contention = contention;
         this.request = request;
         this.catalog = catalog;
-        this.maxDecodedCount = maxDecodedCount;
+        this.budgets = budgets;
     }
 
-    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key or may insert a stale one, or they examine too many rows. */
+    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key or may insert a stale one. */
     Folder.@Nullable Result foldRows() {
         List<EncodedEffect> effects = new ArrayList<>(request.statements().size());
         for (StatementRequest statement : request.statements()) {
@@ -103,10 +102,7 @@ final class RowFolder {
         if (staleRows.isEmpty()) {
             return effect;
         }
-        examinedCount += staleRows.size();
-        if (examinedCount > maxDecodedCount) {
-            return null;
-        }
+        budgets.chargeRows(staleRows.size());
         EffectBuilder builder = new EffectBuilder();
         if (selection instanceof Selection.ByCondition) {
             builder.retainCurrentRows(effect);
@@ -141,7 +137,7 @@ final class RowFolder {
 
     private List<StaleRow> findStaleRows(int tableId, KeyCondition condition) {
         Set<Bytes> keys =
-                tail.findCandidateKeys(condition, catalog.getTable(tableId), request.readTimestamp(), maxDecodedCount);
+                tail.findCandidateKeys(condition, catalog.getTable(tableId), request.readTimestamp(), budgets.scan());
         if (!ownVersions.isEmpty()) {
             // An earlier statement can have moved a stale row into the condition, on the gateway or here.
             keys = new LinkedHashSet<>(keys);

@@ -9,6 +9,7 @@ import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
@@ -114,14 +115,13 @@ final class Tail {
     }
 
     /** The same for a row whose {@code columns} have a key with a given hash before or after the change. */
-    IntPredicate createColumnFilter(int tableId, List<Integer> columns, long afterTimestamp, int maxDecodedCount) {
+    IntPredicate createColumnFilter(int tableId, List<Integer> columns, long afterTimestamp, WorkBudget scanBudget) {
         if (!mayHaveChangedTable(tableId, afterTimestamp)) {
             return _ -> false;
         }
         long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
-        ColumnIndex index = lacksAnyChange(tableId, afterTimestamp)
-                ? null
-                : findIndex(tableId, columns, minSequence, maxDecodedCount);
+        ColumnIndex index =
+                lacksAnyChange(tableId, afterTimestamp) ? null : findIndex(tableId, columns, minSequence, scanBudget);
         return keyHash -> index == null || index.findChange(keyHash, minSequence, _ -> true);
     }
 
@@ -141,18 +141,18 @@ final class Tail {
      * Returns at least the primary keys of the rows that satisfy {@code condition} at {@code afterTimestamp} or now, and that
      * have a change in between that the tail holds.
      *
-     * @param maxDecodedCount bounds the changes that it examines, and so the time for which it delays other commits
+     * @param scanBudget bounds the changes that it examines, and so the time for which it delays other commits
      */
     Set<Bytes> findCandidateKeys(
-            KeyCondition condition, TableDefinition definition, long afterTimestamp, int maxDecodedCount) {
+            KeyCondition condition, TableDefinition definition, long afterTimestamp, WorkBudget scanBudget) {
         long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
-        Set<Bytes> keys = findKeysByEquality(condition, definition, minSequence, maxDecodedCount);
+        Set<Bytes> keys = findKeysByEquality(condition, definition, minSequence, scanBudget);
         if (keys != null) {
             return keys;
         }
         Set<Bytes> matchingKeys = new LinkedHashSet<>();
         List<Update> matches = new ArrayList<>();
-        ring.listTableChanges(minSequence, getTable(definition.id()).newestSequence, maxDecodedCount)
+        ring.listTableChanges(minSequence, getTable(definition.id()).newestSequence, scanBudget)
                 .forEach((long sequence) -> {
                     RowChange change = ring.getChange(sequence).decode();
                     Updates.addMatches(change, condition::matches, matches);
@@ -173,9 +173,9 @@ final class Tail {
     /**
      * Returns the retractions and insertions after {@code afterTimestamp} that {@code spec} selects, ignoring its reduction.
      *
-     * @param maxDecodedCount bounds the changes that it examines, and so the time for which it delays other commits
+     * @param scanBudget bounds the changes that it examines, and so the time for which it delays other commits
      */
-    List<Update> selectUpdates(ReadSpec spec, TableDefinition definition, long afterTimestamp, int maxDecodedCount) {
+    List<Update> selectUpdates(ReadSpec spec, TableDefinition definition, long afterTimestamp, WorkBudget scanBudget) {
         TableTail table = getTable(spec.tableId());
         if (lacksChanges(spec, definition, afterTimestamp)) {
             throw new TooLargeException();
@@ -184,13 +184,18 @@ final class Tail {
             return List.of();
         }
         long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
-        Set<Bytes> keys = findKeysByEquality(spec.condition(), definition, minSequence, maxDecodedCount);
+        return scanBudget.run(() -> selectRetainedUpdates(spec, definition, minSequence, scanBudget));
+    }
+
+    private List<Update> selectRetainedUpdates(
+            ReadSpec spec, TableDefinition definition, long minSequence, WorkBudget scanBudget) {
+        Set<Bytes> keys = findKeysByEquality(spec.condition(), definition, minSequence, scanBudget);
         if (keys != null) {
             return lookUp(spec, keys, minSequence, Updates.findPrimaryKeys(spec, definition) != null);
         }
         List<Update> updates = new ArrayList<>(0);
         Predicate<Row> selector = RowSelector.compile(spec)::matches;
-        ring.listTableChanges(minSequence, table.newestSequence, maxDecodedCount)
+        ring.listTableChanges(minSequence, getTable(spec.tableId()).newestSequence, scanBudget)
                 .forEach((long sequence) ->
                         Updates.addMatches(ring.getChange(sequence).decode(), selector, updates));
         return updates;
@@ -215,39 +220,39 @@ final class Tail {
      * or null if finding them takes a scan.
      */
     private @Nullable Set<Bytes> findKeysByEquality(
-            KeyCondition condition, TableDefinition definition, long minSequence, int maxCount) {
+            KeyCondition condition, TableDefinition definition, long minSequence, WorkBudget scanBudget) {
         if (!(condition instanceof KeyCondition.Equal equal)) {
             return null;
         }
         if (equal.columns().equals(definition.primaryKey())) {
             return equal.keys();
         }
-        ColumnIndex index = findIndex(definition.id(), equal.columns(), minSequence, maxCount);
+        ColumnIndex index = findIndex(definition.id(), equal.columns(), minSequence, scanBudget);
         if (index == null) {
             return null;
         }
         Set<Bytes> primaryKeys = new LinkedHashSet<>();
         for (Bytes key : equal.keys()) {
-            if (index.findChange(key.hashCode(), minSequence, sequence -> {
+            index.findChange(key.hashCode(), minSequence, sequence -> {
                 if (!ring.isIntermediate(sequence, minSequence)) {
+                    scanBudget.chargeSteps(FoldBudgets.STEPS_PER_CHANGE);
                     primaryKeys.add(ring.getChange(sequence).readKey());
                 }
-                return primaryKeys.size() > maxCount;
-            })) {
-                throw new TooLargeException();
-            }
+                return false;
+            });
         }
         return primaryKeys;
     }
 
     /** Returns an index that holds the table's changes from {@code minSequence} on, or null if they are too few for one. */
-    private @Nullable ColumnIndex findIndex(int tableId, List<Integer> columns, long minSequence, int maxDecodedCount) {
+    private @Nullable ColumnIndex findIndex(
+            int tableId, List<Integer> columns, long minSequence, WorkBudget scanBudget) {
         long newestSequence = getTable(tableId).newestSequence;
         if (newestSequence - minSequence < MIN_INDEXED_CHANGE_COUNT) {
             return null;
         }
         ColumnIndex index = getIndex(new IndexKey(tableId, columns));
-        index.indexChanges(minSequence, newestSequence, maxDecodedCount);
+        index.indexChanges(minSequence, newestSequence, scanBudget);
         return index;
     }
 

@@ -10,6 +10,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -21,17 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Offers the tail, and nothing else, to an evaluation inside the sequencer. Whatever would need I/O ends the evaluation. */
 final class TailHost implements TransactionHost, DataSource {
-    private static final Cancellation NEVER_CANCELLED = new Cancellation();
-
     private final Tail tail;
     private final Catalog catalog;
-    private final int maxDecodedCount;
+    private final WorkBudget scanBudget;
+    private final Cancellation cancellation;
     private long updateCount;
 
-    TailHost(Tail tail, Catalog catalog, int maxDecodedCount) {
+    TailHost(Tail tail, Catalog catalog, FoldBudgets budgets) {
         this.tail = tail;
         this.catalog = catalog;
-        this.maxDecodedCount = maxDecodedCount;
+        scanBudget = budgets.scan();
+        cancellation = new Cancellation(budgets.evaluation());
     }
 
     /** Returns how many updates {@link #readChanges} has delivered. */
@@ -41,14 +42,12 @@ final class TailHost implements TransactionHost, DataSource {
 
     /** Returns the environment of a dataflow that only consumes changes. */
     Environment createEnvironment(StatementContext context) {
-        return new QueryEnvironment(
-                this, context, NEVER_CANCELLED, this::readSystemRelation, this::allocateSequenceValue);
+        return new QueryEnvironment(this, context, cancellation, this::readSystemRelation, this::allocateSequenceValue);
     }
 
     @Override
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        List<Update> updates =
-                tail.selectUpdates(spec, catalog.getTable(spec.tableId()), afterTimestamp, maxDecodedCount);
+        List<Update> updates = tail.selectUpdates(spec, catalog.getTable(spec.tableId()), afterTimestamp, scanBudget);
         updateCount += updates.size();
         return UpdateCursor.of(Updates.accumulate(spec, updates));
     }
@@ -65,7 +64,7 @@ final class TailHost implements TransactionHost, DataSource {
 
     @Override
     public Cancellation getCancellation() {
-        return NEVER_CANCELLED;
+        return cancellation;
     }
 
     @Override

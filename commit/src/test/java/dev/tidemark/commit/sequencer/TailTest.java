@@ -12,6 +12,7 @@ import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -27,7 +28,6 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class TailTest {
-    private static final int MAX_DECODED_COUNT = 1000;
     private static final KeyBounds STAGED_KEYS = new KeyBounds(KeyCodec.encode(10L), KeyCodec.encode(20L));
 
     @Test
@@ -36,7 +36,8 @@ class TailTest {
         tail.invalidateKeys(TABLE.id(), 5, STAGED_KEYS);
         for (ReadSpec spec :
                 List.of(createKeyRead(0, 9), createKeyRead(0, 21), createRangeRead(0, 10), createRangeRead(21, 30))) {
-            assertThat(tail.selectUpdates(spec, TABLE, 4, MAX_DECODED_COUNT)).isEmpty();
+            assertThat(tail.selectUpdates(spec, TABLE, 4, createScanBudget(1000)))
+                    .isEmpty();
         }
         for (ReadSpec spec : List.of(
                 createKeyRead(0, 10),
@@ -45,9 +46,10 @@ class TailTest {
                 createRangeRead(0, 11),
                 createRangeRead(20, 30),
                 ReadSpec.of(TABLE.id(), KeyCondition.ALL))) {
-            assertThatThrownBy(() -> tail.selectUpdates(spec, TABLE, 4, MAX_DECODED_COUNT))
+            assertThatThrownBy(() -> tail.selectUpdates(spec, TABLE, 4, createScanBudget(1000)))
                     .isInstanceOf(TooLargeException.class);
-            assertThat(tail.selectUpdates(spec, TABLE, 5, MAX_DECODED_COUNT)).isEmpty();
+            assertThat(tail.selectUpdates(spec, TABLE, 5, createScanBudget(1000)))
+                    .isEmpty();
         }
     }
 
@@ -57,9 +59,9 @@ class TailTest {
         for (int timestamp = 1; timestamp <= 1000; timestamp++) {
             tail.invalidateKeys(TABLE.id(), timestamp, STAGED_KEYS);
         }
-        assertThatThrownBy(() -> tail.selectUpdates(createKeyRead(0, 9), TABLE, 0, MAX_DECODED_COUNT))
+        assertThatThrownBy(() -> tail.selectUpdates(createKeyRead(0, 9), TABLE, 0, createScanBudget(1000)))
                 .isInstanceOf(TooLargeException.class);
-        assertThat(tail.selectUpdates(createKeyRead(0, 9), TABLE, 990, MAX_DECODED_COUNT))
+        assertThat(tail.selectUpdates(createKeyRead(0, 9), TABLE, 990, createScanBudget(1000)))
                 .isEmpty();
     }
 
@@ -106,9 +108,9 @@ class TailTest {
         appendChange(tail, 2, new RowChange(KeyCodec.encode(secondId), null, Row.of(secondId, 2L)));
         appendChange(tail, 3, new RowChange(KeyCodec.encode(firstId), Row.of(firstId, 1L), Row.of(firstId, 3L)));
 
-        assertThat(tail.selectUpdates(createKeyRead(0, firstId), TABLE, 0, MAX_DECODED_COUNT))
+        assertThat(tail.selectUpdates(createKeyRead(0, firstId), TABLE, 0, createScanBudget(1000)))
                 .containsExactly(new Update(Row.of(firstId, 3L), 1));
-        assertThat(tail.selectUpdates(createKeyRead(0, secondId), TABLE, 0, MAX_DECODED_COUNT))
+        assertThat(tail.selectUpdates(createKeyRead(0, secondId), TABLE, 0, createScanBudget(1000)))
                 .containsExactly(new Update(Row.of(secondId, 2L), 1));
     }
 
@@ -118,10 +120,15 @@ class TailTest {
         for (long id = 1; id <= 500; id++) {
             Row row = Row.of(id, id, "");
             appendChange(tail, id, new RowChange(KeyCodec.encode(id), null, row));
-            assertThat(tail.selectUpdates(createKeyRead(1, id), TABLE, 0, 10)).containsExactly(new Update(row, 1));
+            assertThat(tail.selectUpdates(createKeyRead(1, id), TABLE, 0, createScanBudget(10)))
+                    .containsExactly(new Update(row, 1));
         }
-        assertThatThrownBy(() -> tail.selectUpdates(createRangeRead(0, 1), TABLE, 0, 10))
-                .isInstanceOf(TooLargeException.class);
+        assertThatThrownBy(() -> tail.selectUpdates(createRangeRead(0, 1), TABLE, 0, createScanBudget(10)))
+                .isInstanceOf(WorkBudget.ExhaustedException.class);
+    }
+
+    private static WorkBudget createScanBudget(int changeCount) {
+        return new WorkBudget((long) changeCount * FoldBudgets.STEPS_PER_CHANGE);
     }
 
     /** The ring holds 256 changes, so the shortcuts of the one run reach changes that it has evicted. */
@@ -133,12 +140,12 @@ class TailTest {
             RowChange change = new RowChange(KeyCodec.encode(1L), rowAt.apply(timestamp - 1), rowAt.apply(timestamp));
             appendChange(tail, timestamp, change);
             for (long afterTimestamp = Math.max(0, timestamp - 250); afterTimestamp < timestamp; afterTimestamp += 7) {
-                assertThat(tail.selectUpdates(createKeyRead(0, 1), TABLE, afterTimestamp, MAX_DECODED_COUNT))
+                assertThat(tail.selectUpdates(createKeyRead(0, 1), TABLE, afterTimestamp, createScanBudget(1000)))
                         .containsExactly(
                                 new Update(rowAt.apply(afterTimestamp), -1), new Update(rowAt.apply(timestamp), 1));
             }
         }
-        assertThat(tail.selectUpdates(createKeyRead(1, 7), TABLE, 1050, MAX_DECODED_COUNT))
+        assertThat(tail.selectUpdates(createKeyRead(1, 7), TABLE, 1050, createScanBudget(1000)))
                 .containsExactly(new Update(rowAt.apply(1050), -1), new Update(rowAt.apply(1100), 1));
     }
 
@@ -165,7 +172,7 @@ class TailTest {
                     .forEach(match -> expected.add(new Update(match, -1)));
             try {
                 assertThat(Updates.consolidate(tail.selectUpdates(
-                                ReadSpec.of(TABLE.id(), condition), TABLE, afterTimestamp, MAX_DECODED_COUNT)))
+                                ReadSpec.of(TABLE.id(), condition), TABLE, afterTimestamp, createScanBudget(1000))))
                         .containsExactlyInAnyOrderElementsOf(Updates.consolidate(expected));
                 answeredCount++;
             } catch (TooLargeException e) {
@@ -186,7 +193,7 @@ class TailTest {
                     new RowChange(KeyCodec.encode(1L), Row.of(1L, timestamp - 1), Row.of(1L, timestamp)));
         }
         for (long afterTimestamp = 0; afterTimestamp < count; afterTimestamp++) {
-            assertThat(tail.selectUpdates(SequencerFixture.selectKey(1), TABLE, afterTimestamp, MAX_DECODED_COUNT))
+            assertThat(tail.selectUpdates(SequencerFixture.selectKey(1), TABLE, afterTimestamp, createScanBudget(1000)))
                     .containsExactly(
                             new Update(Row.of(1L, afterTimestamp), -1), new Update(Row.of(1L, (long) count), 1));
         }

@@ -3,6 +3,7 @@ package dev.tidemark.sql.expression;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.sql.function.FunctionRegistry;
 import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneOffset;
@@ -14,7 +15,13 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionCompiler {
     private ExpressionCompiler() {}
 
+    /** An evaluator that is compiled under a {@link WorkBudget} charges the one that is active when it runs. */
     public static Evaluator compile(Expression expression) {
+        Evaluator evaluator = compileNode(expression);
+        return WorkBudget.isActive() ? EvaluationCosts.meterNode(evaluator) : evaluator;
+    }
+
+    private static Evaluator compileNode(Expression expression) {
         return switch (expression) {
             case Expression.Column(int index, SqlType _) -> (row, _) -> row.get(index);
             case Expression.Constant constant -> {
@@ -60,6 +67,9 @@ public final class ExpressionCompiler {
 
     private static Evaluator compileCall(Expression.Call call) {
         Evaluator[] arguments = compileAll(call.arguments());
+        if (WorkBudget.isActive()) {
+            EvaluationCosts.meterArguments(call, arguments);
+        }
         Evaluator intrinsic = Intrinsics.compileCall(call, arguments);
         return intrinsic != null ? intrinsic : FunctionRegistry.compileCall(call, arguments);
     }

@@ -8,6 +8,7 @@ import com.google.re2j.PatternSyntaxException;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.sql.value.ValueErrors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class RegularExpressions {
             compiled = compilePattern(pattern, flags);
             CACHE.put(key, compiled);
         }
+        WorkBudget.chargeActive((long) compiled.programSize() * text.length());
         return compiled.matcher(text);
     }
 
