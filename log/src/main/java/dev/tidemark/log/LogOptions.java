@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param knownClusterId the id of the log that this node last followed; it replaces the one in a lost {@code replica.state}
  * @param segmentBytes the size of one preallocated file
  * @param snapshotIntervalSeconds the minimum time between snapshots, which are the points of truncation
+ * @param maxUnwrittenBytes the entries that a replica with a slow disk keeps in memory before it refuses further ones
  */
 public record LogOptions(
         Path directory,
@@ -22,9 +23,12 @@ public record LogOptions(
         List<NodeAddress> seeds,
         @Nullable String knownClusterId,
         int segmentBytes,
-        int snapshotIntervalSeconds) {
+        int snapshotIntervalSeconds,
+        long maxUnwrittenBytes) {
     private static final int DEFAULT_SEGMENT_BYTES = 32 << 20;
     private static final int DEFAULT_SNAPSHOT_INTERVAL_SECONDS = 2;
+    private static final long MIN_DEFAULT_UNWRITTEN_BYTES = 64 << 20;
+    private static final int DEFAULT_HEAP_DIVISOR = 16;
 
     public LogOptions {
         initialReplicas = initialReplicas.stream().distinct().toList();
@@ -47,6 +51,7 @@ public record LogOptions(
                 seeds,
                 knownClusterId,
                 DEFAULT_SEGMENT_BYTES,
-                DEFAULT_SNAPSHOT_INTERVAL_SECONDS);
+                DEFAULT_SNAPSHOT_INTERVAL_SECONDS,
+                Math.max(MIN_DEFAULT_UNWRITTEN_BYTES, Runtime.getRuntime().maxMemory() / DEFAULT_HEAP_DIVISOR));
     }
 }

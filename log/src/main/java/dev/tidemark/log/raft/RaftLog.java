@@ -1,6 +1,7 @@
 package dev.tidemark.log.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
@@ -184,6 +185,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
      */
     public void overrideRejoinGate() {
         parts.gate().overrideGate();
+    }
+
+    @VisibleForTesting
+    ReplicaStore getStore() {
+        return parts.store();
     }
 
     public LogStatus getStatus() {

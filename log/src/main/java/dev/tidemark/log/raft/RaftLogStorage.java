@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.tidemark.log.store.Membership;
 import dev.tidemark.log.store.SegmentLog;
@@ -21,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** Presents a {@link SegmentLog} to JRaft, whose disk thread groups the waiting entries into one append. */
 final class RaftLogStorage implements LogStorage {
     private final SegmentLog log;
+    private final EntryEvictor evictor;
     private final Timer syncTimer;
 
-    RaftLogStorage(SegmentLog log, Timer syncTimer) {
+    RaftLogStorage(SegmentLog log, EntryEvictor evictor, Timer syncTimer) {
         this.log = log;
+        this.evictor = evictor;
         this.syncTimer = syncTimer;
     }
 
@@ -55,10 +58,32 @@ final class RaftLogStorage implements LogStorage {
         return log.getLastEntry().index();
     }
 
+    /**
+     * JRaft checks {@code index} against its first index and reads without a lock, so a truncation can come between. It takes
+     * null for corruption, and therefore gets a placeholder that {@link RaftRpcClient} refuses to send. The replicator then
+     * probes again and sends the snapshot. No other reader is behind the snapshot.
+     */
     @Override
     public @Nullable LogEntry getEntry(long index) {
         StoredEntry stored = log.findEntry(index);
-        return stored == null ? null : toRaftEntry(stored);
+        if (stored != null) {
+            return toRaftEntry(stored);
+        }
+        if (index >= log.getFirstIndex()) {
+            return null;
+        }
+        LogEntry placeholder = new LogEntry(EntryType.ENTRY_TYPE_UNKNOWN);
+        placeholder.setId(new LogId(index, 0));
+        return placeholder;
+    }
+
+    static boolean containsPlaceholder(AppendEntriesRequest request) {
+        for (int offset = 0; offset < request.getEntriesCount(); offset++) {
+            if (request.getEntries(offset).getType() == EntryType.ENTRY_TYPE_UNKNOWN) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override
@@ -80,6 +105,7 @@ final class RaftLogStorage implements LogStorage {
         entries.forEach(entry -> stored.add(toStoredEntry(entry)));
         log.appendEntries(stored);
         syncTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        entries.forEach(evictor::recordDurable);
         return entries.size();
     }
 

@@ -21,10 +21,6 @@ final class RaftNodeOptions extends NodeOptions {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 32;
     private static final int MAX_SYNC_BYTES = 4 << 20;
-    /** Bounds the entries that a replica with a slow disk or state machine keeps in memory. */
-    private static final long MAX_UNWRITTEN_BYTES =
-            Math.max(128L << 20, Runtime.getRuntime().maxMemory() / 8);
-
     private static final int THREAD_POOL_SIZE = 3;
     /** Satisfies JRaft's checks for a configured location; our storage classes ignore it. */
     private static final String STORAGE_URI = "tidemark";
@@ -76,7 +72,6 @@ final class RaftNodeOptions extends NodeOptions {
         raftOptions.setMaxBodySize(MAX_REQUEST_BYTES);
         raftOptions.setMaxReplicatorInflightMsgs(MAX_IN_FLIGHT_REQUEST_COUNT);
         raftOptions.setMaxAppendBufferSize(MAX_SYNC_BYTES);
-        raftOptions.setMaxLogsInMemoryBytes(MAX_UNWRITTEN_BYTES);
     }
 
     RpcClient getRpcClient() {

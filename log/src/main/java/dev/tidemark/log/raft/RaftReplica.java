@@ -38,6 +38,8 @@ final class RaftReplica implements AutoCloseable {
     /** Below the capacity of JRaft's queues, so that it never drops an entry from the middle of the chain. */
     private static final int MAX_IN_FLIGHT_COUNT = 8192;
 
+    private static final int EVICTIONS_PER_MEMORY_LIMIT = 4;
+
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration TRANSFER_CHECK_INTERVAL = Duration.ofMillis(5);
 
@@ -76,15 +78,19 @@ final class RaftReplica implements AutoCloseable {
     /** Restores the snapshot and starts the election timer. */
     void start() {
         ReplicaStore store = parts.store();
+        long maxMemoryBytes = parts.options().maxUnwrittenBytes();
         RaftNodeOptions options = new RaftNodeOptions(
                 new RaftNodeOptions.Storage(
                         new RaftLogStorage(
-                                store.getLog(), createTimer("tidemark.log.sync", "Time to write and sync one batch")),
+                                store.getLog(),
+                                new EntryEvictor(node, maxMemoryBytes / EVICTIONS_PER_MEMORY_LIMIT),
+                                createTimer("tidemark.log.sync", "Time to write and sync one batch")),
                         new RaftSnapshotStorage(store.getSnapshotFile()),
                         new RaftVoteStorage(store, parts.gate())),
                 rpcClient,
                 parts.leaderMonitor(),
                 pauseDetector);
+        options.getRaftOptions().setMaxLogsInMemoryBytes(maxMemoryBytes);
         options.setFsm(stateMachine);
         options.setSnapshotIntervalSecs(parts.options().snapshotIntervalSeconds());
         options.setInitialConf(

@@ -64,6 +64,9 @@ final class RaftRpcClient implements RpcClient {
             Endpoint endpoint, Object request, InvokeContext context, InvokeCallback callback, long timeoutMillis)
             throws RemotingException {
         switch (request) {
+            case AppendEntriesRequest append
+            when RaftLogStorage.containsPlaceholder(append) ->
+                throw new RemotingException("the entries after index " + append.getPrevLogIndex() + " were truncated");
             case AppendEntriesRequest append -> recordAppend(append);
             case RequestVoteRequest vote
             when !gate.permitsVoteFor(RaftConversions.getLastEntry(vote)) ->
@@ -72,7 +75,9 @@ final class RaftRpcClient implements RpcClient {
             default -> {}
         }
         // The acknowledgment of a follower that does not lag causes no disk access, so the I/O thread may handle it.
+        // A new leader's commit index is far behind until a follower has reached the leader's own term.
         boolean isAtTail = request instanceof AppendEntriesRequest append
+                && append.getPrevLogTerm() == append.getTerm()
                 && append.getPrevLogIndex() + append.getEntriesCount() > append.getCommittedIndex();
         boolean isReplication = request instanceof InstallSnapshotRequest
                 || (request instanceof AppendEntriesRequest append && !RaftConversions.isHeartbeat(append));

@@ -39,10 +39,13 @@ final class LogCluster implements AutoCloseable {
     static final long TIMEOUT_MILLIS = 30_000;
 
     private static final int SEGMENT_BYTES = 64 << 10;
+    private static final long MAX_UNWRITTEN_BYTES = 128 << 20;
     /** Keeps entry timestamps unique across terms, so that a lost entry cannot be mistaken for its replacement. */
     private static final AtomicLong NEXT_TIMESTAMP = new AtomicLong(1);
 
     private final Path directory;
+    private final int segmentBytes;
+    private final long maxUnwrittenBytes;
     private final List<NodeAddress> addresses;
     private final InMemoryNetwork network = new InMemoryNetwork();
     private final Map<NodeAddress, Replica> replicas = new ConcurrentHashMap<>();
@@ -59,7 +62,13 @@ final class LogCluster implements AutoCloseable {
     }
 
     LogCluster(Path directory, int replicaCount) {
+        this(directory, replicaCount, SEGMENT_BYTES, MAX_UNWRITTEN_BYTES);
+    }
+
+    LogCluster(Path directory, int replicaCount, int segmentBytes, long maxUnwrittenBytes) {
         this.directory = directory;
+        this.segmentBytes = segmentBytes;
+        this.maxUnwrittenBytes = maxUnwrittenBytes;
         addresses = IntStream.range(0, replicaCount)
                 .mapToObj(LogCluster::createAddress)
                 .toList();
@@ -123,7 +132,8 @@ final class LogCluster implements AutoCloseable {
     Replica startReplica(NodeAddress address) {
         Transport transport = network.startNode(address);
         RecordingStateMachine stateMachine = new RecordingStateMachine();
-        LogOptions options = new LogOptions(getDirectory(address), addresses, List.of(), null, SEGMENT_BYTES, 1);
+        LogOptions options =
+                new LogOptions(getDirectory(address), addresses, List.of(), null, segmentBytes, 1, maxUnwrittenBytes);
         RaftLog log = RaftLog.open(options, transport, stateMachine, new SimpleMeterRegistry());
         replicas.put(address, new Replica(address, transport, log, stateMachine));
         return getReplica(address);
