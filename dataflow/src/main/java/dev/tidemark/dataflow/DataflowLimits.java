@@ -1,9 +1,11 @@
 package dev.tidemark.dataflow;
 
+import dev.tidemark.core.memory.MemoryContext;
+
 /**
  * The resource limits of dataflows.
  *
- * @param memoryPool shared by all dataflows that use these limits
+ * @param memory counts what the dataflows with these limits hold
  * @param maxStatementBytes the most memory that one dataflow may hold
  * @param maxJoinKeyCount the keys that a join tracks individually before it reads its right input differently
  * @param maxJoinRowCount the rows of one join input that stay in memory if they can also be looked up by index
@@ -13,16 +15,28 @@ package dev.tidemark.dataflow;
  *     much before it spills.
  */
 public record DataflowLimits(
-        MemoryPool memoryPool,
+        MemoryContext memory,
+        QueryExecutors executors,
         long maxStatementBytes,
         int maxJoinKeyCount,
         int maxJoinRowCount,
         int topRowsSlack,
         long maxViewLagRowCount,
         long sortRunBytes) {
-    /** The limits of this process, in proportion to its heap. */
-    public static final DataflowLimits DEFAULT =
-            createForHeap(Runtime.getRuntime().maxMemory());
+    /** The limits of work that its caller keeps small, such as a fold. It is counted in no pool, and never waits. */
+    public static final DataflowLimits DEFAULT = create(MemoryContext.UNTRACKED, QueryExecutors.INLINE, 128 << 20);
+
+    public DataflowLimits withMemory(MemoryContext newMemory) {
+        return new DataflowLimits(
+                newMemory,
+                executors,
+                maxStatementBytes,
+                maxJoinKeyCount,
+                maxJoinRowCount,
+                topRowsSlack,
+                maxViewLagRowCount,
+                sortRunBytes);
+    }
 
     /**
      * Returns the limits of each of {@code threadCount} threads that share the work of one statement. Each keeps its own copy
@@ -30,7 +44,8 @@ public record DataflowLimits(
      */
     public DataflowLimits divideAmong(int threadCount) {
         return new DataflowLimits(
-                memoryPool,
+                memory,
+                executors,
                 maxStatementBytes,
                 maxJoinKeyCount / threadCount,
                 maxJoinRowCount / 2,
@@ -39,16 +54,18 @@ public record DataflowLimits(
                 sortRunBytes / 2);
     }
 
-    private static DataflowLimits createForHeap(long heapBytes) {
-        long statementBytes = heapBytes / 3;
+    /** Returns limits in proportion to {@code poolBytes}. */
+    static DataflowLimits create(MemoryContext memory, QueryExecutors executors, long poolBytes) {
+        long statementBytes = poolBytes / 16 * 13;
         int joinRowCount = Math.clamp(statementBytes / 4096, 1 << 14, 1 << 18);
         return new DataflowLimits(
-                new MemoryPool(heapBytes * 2 / 5),
+                memory,
+                executors,
                 statementBytes,
                 joinRowCount / 4,
                 joinRowCount,
                 128,
                 20_000,
-                Math.min(64L << 20, heapBytes / 32));
+                Math.min(64L << 20, poolBytes / 13));
     }
 }

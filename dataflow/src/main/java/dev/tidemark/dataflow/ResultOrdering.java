@@ -13,9 +13,8 @@ public final class ResultOrdering {
     private ResultOrdering() {}
 
     /** Sorts {@code rows} when the first batch is requested, spilling if they are many, and cuts them to the output width. */
-    public static UpdateCursor sortAndProject(UpdateCursor rows, StatementPlan.Query query) {
-        UpdateCursor sorted =
-                query.order().isEmpty() ? rows : new ExternalSort(query.order(), DataflowLimits.DEFAULT).sort(rows);
+    public static UpdateCursor sortAndProject(UpdateCursor rows, StatementPlan.Query query, DataflowLimits limits) {
+        UpdateCursor sorted = query.order().isEmpty() ? rows : new ExternalSort(query.order(), limits).sort(rows);
         int width = query.outputWidth();
         return Cursors.create(() -> cutRows(sorted.next(), width), sorted::close);
     }

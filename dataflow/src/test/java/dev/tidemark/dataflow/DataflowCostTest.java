@@ -11,12 +11,14 @@ import static dev.tidemark.dataflow.TestPlans.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.Expression;
@@ -195,7 +197,15 @@ class DataflowCostTest {
 
     @Test
     void largeIndexedJoinStaysWithinItsMemoryLimit() {
-        database.setLimits(new DataflowLimits(pool, MEMORY_LIMIT_BYTES, 1000, 1000, 8, 1, 1));
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0),
+                FakeDatabase.EXECUTORS,
+                MEMORY_LIMIT_BYTES,
+                1000,
+                1000,
+                8,
+                1,
+                1));
         try (Dataflow dataflow =
                 startLive(createJoin(Plan.JoinKind.SEMI, createScan(INDEXED), 1, createScan(UNINDEXED), 0))) {
             database.beginTransaction();
@@ -209,7 +219,15 @@ class DataflowCostTest {
 
     @Test
     void unindexedJoinSpillsAndCatchesUpFromTheChanges() {
-        database.setLimits(new DataflowLimits(pool, SPILL_LIMIT_BYTES, 1000, 1000, 8, 1, 1 << 18));
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0),
+                FakeDatabase.EXECUTORS,
+                SPILL_LIMIT_BYTES,
+                1000,
+                1000,
+                8,
+                1,
+                1 << 18));
         Plan plan = createJoin(Plan.JoinKind.INNER, createScan(UNINDEXED), 3, createScan(INDEXED), 3);
         assertThat(TestPlans.queryRows(plan, database)).hasSize(ROW_COUNT).allSatisfy((row, count) -> {
             assertThat(row.get(0)).isEqualTo(row.get(4));
@@ -232,7 +250,15 @@ class DataflowCostTest {
 
     @Test
     void rightRowsOfOneKeyPastTheMemoryLimitFailWith53200() {
-        database.setLimits(new DataflowLimits(pool, SPILL_LIMIT_BYTES, 1000, 1000, 8, 1, 1 << 18));
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0),
+                FakeDatabase.EXECUTORS,
+                SPILL_LIMIT_BYTES,
+                1000,
+                1000,
+                8,
+                1,
+                1 << 18));
         Plan plan = new Plan.Join(Plan.JoinKind.INNER, createScan(UNINDEXED), createScan(INDEXED), List.of(), null);
         assertThatThrownBy(() -> TestPlans.queryRows(plan, database))
                 .isInstanceOfSatisfying(
@@ -242,7 +268,15 @@ class DataflowCostTest {
 
     @Test
     void distinctValuesAndExtremesSpillAndCatchUp() {
-        database.setLimits(new DataflowLimits(pool, SPILL_LIMIT_BYTES, 1000, 1000, 8, 1, 1 << 18));
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0),
+                FakeDatabase.EXECUTORS,
+                SPILL_LIMIT_BYTES,
+                1000,
+                1000,
+                8,
+                1,
+                1 << 18));
         AggregateCall distinctCount = new AggregateCall("count", List.of(createColumn(3)), true, null, SqlType.INT8);
         Plan plan = new Plan.Aggregate(
                 createScan(UNINDEXED),
@@ -261,7 +295,15 @@ class DataflowCostTest {
 
     @Test
     void spilledGroupsOfALiveDataflowCatchUp() {
-        database.setLimits(new DataflowLimits(pool, SPILL_LIMIT_BYTES, 1000, 1000, 8, 1, 1 << 18));
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0),
+                FakeDatabase.EXECUTORS,
+                SPILL_LIMIT_BYTES,
+                1000,
+                1000,
+                8,
+                1,
+                1 << 18));
         Plan plan = new Plan.Aggregate(createScan(INDEXED), List.of(createColumn(1)), List.of(createCall("count")));
         try (Dataflow dataflow = startLive(plan)) {
             database.beginTransaction();
@@ -317,7 +359,15 @@ class DataflowCostTest {
 
     @Test
     void groupsPastTheMemoryLimitSpill() {
-        database.setLimits(new DataflowLimits(pool, MEMORY_LIMIT_BYTES, 1000, 1000, 8, 1, 1 << 19));
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0),
+                FakeDatabase.EXECUTORS,
+                MEMORY_LIMIT_BYTES,
+                1000,
+                1000,
+                8,
+                1,
+                1 << 19));
         Plan plan = new Plan.Aggregate(
                 createScan(INDEXED), List.of(createColumn(1)), List.of(createCall("sum", createColumn(0))));
 

@@ -35,6 +35,8 @@ public class FakeDatabase implements Environment, DataSource {
     private final Random random;
     private final List<Map<Integer, Map<Bytes, Row>>> snapshots = new ArrayList<>();
     private final List<ReadSpec> reads = new ArrayList<>();
+    public static final QueryExecutors EXECUTORS = QueryExecutors.start(4);
+
     private DataflowLimits limits = DataflowLimits.DEFAULT;
     private final AtomicLong returnedRowCount = new AtomicLong();
     private long sequenceValue;

@@ -11,10 +11,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -93,7 +95,8 @@ class ParallelJoinTest {
                 return super.read(spec, timestamp);
             }
         };
-        database.setLimits(new DataflowLimits(pool, 1L << 30, 4000, 4000, 1, 1, 1 << 20));
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0), FakeDatabase.EXECUTORS, 1L << 30, 4000, 4000, 1, 1, 1 << 20));
         for (long id = 0; id < ROW_COUNT; id++) {
             database.upsertRow(UNINDEXED, Row.of(id, id, 0L, 0L));
             database.upsertRow(INDEXED, Row.of(id, 2 * id, 0L, 0L));

@@ -7,6 +7,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
@@ -45,7 +46,8 @@ public final class PlanGenerator {
         return random.nextBoolean()
                 ? DataflowLimits.DEFAULT
                 : new DataflowLimits(
-                        new MemoryPool(1L << 30),
+                        MemoryContext.UNTRACKED,
+                        FakeDatabase.EXECUTORS,
                         1L << 30,
                         random.nextInt(4),
                         random.nextInt(12),

@@ -98,7 +98,14 @@ public final class Gateway implements AutoCloseable {
             CarrierLoopGroup eventLoops,
             LeaderClient leader,
             MeterRegistry meters) {
-        return start(options, Admission.createDefault(meters), coordinator, transport, eventLoops, leader, meters);
+        return start(
+                options,
+                Admission.createDefault(coordinator.getResources().memory(), meters),
+                coordinator,
+                transport,
+                eventLoops,
+                leader,
+                meters);
     }
 
     static Gateway start(
@@ -114,8 +121,10 @@ public final class Gateway implements AutoCloseable {
         UserDirectory users = new UserDirectory(options.initialUser(), options.passwordRequired());
         registry.watchDroppedUsers(users, coordinator::getCatalog);
         SystemRelations systemRelations = SystemRelations.create(coordinator, directory, leader, users);
-        PlanCache planCache =
-                new PlanCache(new Planner(systemRelations.getObjects(), ScramVerifier::encodePassword), meters);
+        PlanCache planCache = new PlanCache(
+                new Planner(systemRelations.getObjects(), ScramVerifier::encodePassword),
+                coordinator.getResources().cacheBytes(),
+                meters);
         return new Gateway(
                 options.listenAddress(),
                 new GatewayServices(

@@ -3,6 +3,7 @@ package dev.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.gateway.admission.Admission;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -16,12 +17,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BackPressureTest extends GatewayFixture {
-    private static final long POOL_BYTES = 4 << 20;
+    private static final long POOL_BYTES = 6 << 20;
 
     private Gateway startSmallGateway(long maxWaitMillis) {
         return startGateway(
                 GatewayOptions.createLoopback(2, 0),
-                Admission.create(1, POOL_BYTES, maxWaitMillis, new SimpleMeterRegistry()));
+                Admission.create(1, new MemoryPool(POOL_BYTES), maxWaitMillis, new SimpleMeterRegistry()));
     }
 
     private WireClient connectTo(Gateway target) {
@@ -188,7 +189,7 @@ class BackPressureTest extends GatewayFixture {
         GatewayOptions defaults = GatewayOptions.createLoopback(2, 0);
         Gateway small = startGateway(
                 new GatewayOptions(2, defaults.listenAddress(), null, false, defaults.initialUser(), 1),
-                Admission.createDefault(meters));
+                Admission.createDefault(coordinator.resources.memory(), meters));
         WireClient first = connectTo(small);
         assertThat(openSocket(small).addStartup().readUntilReady()).isEqualTo("E(53300) EOF");
         first.close();

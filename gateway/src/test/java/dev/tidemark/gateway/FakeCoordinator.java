@@ -17,6 +17,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.Dataflow;
 import dev.tidemark.dataflow.DataflowPlan;
 import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.dataflow.ResultOrdering;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -66,6 +67,7 @@ final class FakeCoordinator implements Coordinator {
 
     final AtomicInteger roundCount = new AtomicInteger();
     final AtomicInteger bufferCount = new AtomicInteger();
+    final QueryResources resources = QueryResources.createStandalone();
     final AtomicInteger openCount = new AtomicInteger();
     final AtomicInteger blockedCount = new AtomicInteger();
     final AtomicLong producedRowCount = new AtomicLong();
@@ -82,6 +84,11 @@ final class FakeCoordinator implements Coordinator {
     private volatile Catalog catalog = Catalog.INITIAL;
     private final AtomicLong clock = new AtomicLong(FIRST_TIMESTAMP - 1);
     private final Map<String, Long> requestTimestamps = new ConcurrentHashMap<>();
+
+    @Override
+    public QueryResources getResources() {
+        return resources;
+    }
 
     @Override
     public boolean isReady() {
@@ -212,7 +219,8 @@ final class FakeCoordinator implements Coordinator {
                     NO_TABLES, statement.context(), cancellation, options.systemRelations(), _ -> 0);
             try (Dataflow dataflow = plan.getDataflow().start(environment, DataflowPlan.Mode.ONE_SHOT)) {
                 List<Update> rows = new ArrayList<>();
-                ResultOrdering.sortAndProject(dataflow.hydrate(0), (StatementPlan.Query) plan.getPlan())
+                ResultOrdering.sortAndProject(
+                                dataflow.hydrate(0), (StatementPlan.Query) plan.getPlan(), environment.getLimits())
                         .drain(rows::add);
                 return UpdateCursor.of(rows);
             }

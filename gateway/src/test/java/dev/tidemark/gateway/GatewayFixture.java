@@ -55,7 +55,8 @@ abstract class GatewayFixture {
 
     @BeforeEach
     void startFirstGateway() {
-        gateway = startGateway(GatewayOptions.createLoopback(1, 0), Admission.createDefault(meters));
+        gateway = startGateway(
+                GatewayOptions.createLoopback(1, 0), Admission.createDefault(coordinator.resources.memory(), meters));
         client = connect();
         assertThat(client.runQuery("CREATE TABLE t (id bigint PRIMARY KEY, v bigint)"))
                 .isEqualTo("C(CREATE TABLE) Z(I)");
@@ -88,7 +89,8 @@ abstract class GatewayFixture {
     }
 
     Gateway startSecondGateway() {
-        return startGateway(GatewayOptions.createLoopback(2, 0), Admission.createDefault(meters));
+        return startGateway(
+                GatewayOptions.createLoopback(2, 0), Admission.createDefault(coordinator.resources.memory(), meters));
     }
 
     WireClient connect(String... parameters) {

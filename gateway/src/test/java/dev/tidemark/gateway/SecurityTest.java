@@ -64,7 +64,7 @@ class SecurityTest extends GatewayFixture {
         return startGateway(
                 new GatewayOptions(
                         nodeId, GatewayOptions.createLoopback(nodeId, 0).listenAddress(), tls, true, administrator, 10),
-                Admission.createDefault(meters));
+                Admission.createDefault(coordinator.resources.memory(), meters));
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -12,11 +13,18 @@ import java.util.function.Consumer;
  * outgrow it, all of them go to a stage, and a copy stays in memory only while a later statement may read it.
  */
 final class ChangeRouter implements LiveStatement.ChangeListener {
+    /** An update, its key, and its entries in the change set, the overlay and the working set. */
+    private static final int UPDATE_BYTES = 160;
+
     private final List<LiveStatement> statements;
     private final TransactionHost host;
     private final boolean mustStaySmall;
     private final SizeBudget retentionBudget =
             new SizeBudget(Limits.MAX_READABLE_WRITE_ROWS, Limits.MAX_READABLE_WRITE_BYTES);
+
+    /** Counts the updates that the statements keep in memory. */
+    private final MemoryContext memory;
+
     private SizeBudget requestBudget;
     private boolean staged;
     private boolean complete;
@@ -25,6 +33,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         this.statements = statements;
         this.host = host;
         this.mustStaySmall = mustStaySmall;
+        memory = host.getDataflowLimits().memory().createChild();
         requestBudget = host.getLimits().createBudget();
     }
 
@@ -40,7 +49,11 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     /** Counts again after statements were reset or removed. */
     void recountUpdates() {
         requestBudget = host.getLimits().createBudget();
-        forEachUpdate(statements, update -> requestBudget.add(update.row()));
+        memory.addBytes(-memory.getUsedBytes());
+        forEachUpdate(statements, update -> {
+            requestBudget.add(update.row());
+            memory.addBytes(estimateBytes(update));
+        });
     }
 
     void startStaging() {
@@ -79,16 +92,24 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
                     "row is too big: size " + update.row().getEncoded().length + ", maximum size "
                             + Limits.MAX_ROW_BYTES);
         }
+        if (statement.getUpdates() != null) {
+            memory.addBytes(estimateBytes(update));
+        }
         if (!staged) {
             countRow(update.row());
+            memory.awaitCapacity();
             return;
         }
         host.stageUpdate(update);
         if (statement.getUpdates() != null) {
             retentionBudget.add(update.row());
-            if (retentionBudget.isExceeded() || (complete && statement == statements.getLast())) {
+            if (retentionBudget.isExceeded()
+                    || memory.getUsedBytes() > host.getDataflowLimits().maxStatementBytes()
+                    || (complete && statement == statements.getLast())) {
+                forEachUpdate(List.of(statement), released -> memory.addBytes(-estimateBytes(released)));
                 statement.releaseUpdates();
             }
+            memory.awaitCapacity();
         }
     }
 
@@ -97,6 +118,12 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         if (!staged) {
             countRow(row);
         }
+        memory.awaitCapacity();
+    }
+
+    /** The row must have been encoded, so that every call returns the same size. */
+    private static long estimateBytes(TableUpdate update) {
+        return UPDATE_BYTES + update.key().getLength() + update.row().estimateHeapBytes();
     }
 
     private void countRow(Row row) {

@@ -8,9 +8,9 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -72,7 +72,7 @@ public final class ChunkBuffers {
     }
 
     public void clear() {
-        writersByTable.values().forEach(writers -> Arrays.stream(writers).forEach(ByteWriter::reset));
+        writersByTable.clear();
         bufferedBytes = 0;
     }
 
@@ -106,7 +106,12 @@ public final class ChunkBuffers {
         }
         SequencerRequest.ChunkData chunk =
                 new SequencerRequest.ChunkData(partition, tableId, Bytes.wrap(writer.toByteArray()));
-        writer.reset();
+        if (writer.getLength() > 2L * chunkBytes) {
+            // A wide row must not leave a large array behind in every partition.
+            Objects.requireNonNull(writersByTable.get(tableId))[partition] = new ByteWriter(0);
+        } else {
+            writer.reset();
+        }
         return chunk;
     }
 

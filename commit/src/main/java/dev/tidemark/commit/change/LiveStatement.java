@@ -176,6 +176,8 @@ public final class LiveStatement implements AutoCloseable {
         Dataflow started = Objects.requireNonNull(plan).getDataflow().start(new StatementEnvironment(host), mode);
         dataflow = started;
         hydrated = true;
+        // The rows outlive the evaluation.
+        rows = new ResultRows(host.getDataflowLimits().memory().getRoot());
         try (UpdateCursor cursor = started.hydrate(timestamp)) {
             // No later update can retract the error of a blind statement, so the rest of its input is not needed.
             for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {

@@ -2,6 +2,7 @@ package dev.tidemark.commit.change;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -16,8 +17,24 @@ public record QueryEnvironment(
         StatementContext context,
         Cancellation cancellation,
         BiFunction<String, Row, List<Row>> systemRelations,
-        IntToLongFunction sequences)
+        IntToLongFunction sequences,
+        DataflowLimits limits)
         implements Environment {
+    /** Creates an environment with {@link DataflowLimits#DEFAULT}. */
+    public QueryEnvironment(
+            DataSource source,
+            StatementContext context,
+            Cancellation cancellation,
+            BiFunction<String, Row, List<Row>> systemRelations,
+            IntToLongFunction sequences) {
+        this(source, context, cancellation, systemRelations, sequences, DataflowLimits.DEFAULT);
+    }
+
+    @Override
+    public DataflowLimits getLimits() {
+        return limits;
+    }
+
     @Override
     public DataSource getSource() {
         return source;

@@ -2,9 +2,11 @@ package dev.tidemark.commit.change;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -27,6 +29,7 @@ final class RecordingSource implements DataSource {
     private final WorkingSet workingSet;
     private final boolean mustStaySmall;
     private final SizeBudget budget;
+    private final MemoryContext memory;
     private final ReadSet uncarriedReads = new ReadSet();
     private long currentTimestamp;
     private boolean carriesRows = true;
@@ -38,6 +41,7 @@ final class RecordingSource implements DataSource {
             long timestamp,
             boolean mustStaySmall) {
         remote = host.getSource();
+        memory = host.getDataflowLimits().memory();
         this.catalog = catalog;
         budget = host.getLimits().createBudget();
         this.workingSet = workingSet;
@@ -90,7 +94,10 @@ final class RecordingSource implements DataSource {
                 workingSet.lookUp(ReadSpec.of(table.id(), new KeyCondition.Equal(table.primaryKey(), keys)), rows);
         if (missing != null) {
             List<Update> fetchedRows = new ArrayList<>();
-            remote.read(missing, currentTimestamp).drain(fetchedRows::add);
+            remote.read(missing, currentTimestamp).drain(update -> {
+                memory.reserveBytes(update.row().estimateHeapBytes());
+                fetchedRows.add(update);
+            });
             workingSet.add(missing, fetchedRows);
             rows.addAll(fetchedRows);
         }
@@ -136,6 +143,7 @@ final class RecordingSource implements DataSource {
         private List<Update> knownRows;
         private @Nullable List<Update> fetchedRows = new ArrayList<>();
         private long fetchedBytes;
+        private long heapBytes;
 
         Fetch(ReadSpec spec, List<Update> knownRows, boolean isDependency) {
             this.spec = spec;
@@ -174,6 +182,9 @@ final class RecordingSource implements DataSource {
 
         private void carryRows(List<Update> rows, @Nullable List<Update> batch) {
             if (batch != null) {
+                long batchBytes = UpdateBatch.estimateHeapBytes(batch);
+                heapBytes += batchBytes;
+                memory.reserveBytes(batchBytes);
                 rows.addAll(batch);
                 batch.forEach(update -> fetchedBytes += update.row().getEncoded().length);
             }
@@ -191,6 +202,8 @@ final class RecordingSource implements DataSource {
         }
 
         private void stopCarrying() {
+            memory.addBytes(-heapBytes);
+            heapBytes = 0;
             fetchedRows = null;
             if (isDependency) {
                 recordUncarried(spec);

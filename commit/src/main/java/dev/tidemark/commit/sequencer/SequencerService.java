@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * Any thread may call any method.
  */
 public final class SequencerService implements LogStateMachine, AutoCloseable {
-    private static final long MAX_TAIL_BYTES =
-            Math.min(128L << 20, Runtime.getRuntime().maxMemory() / 8);
 
     /** Requests that arrive while this many entries are being replicated share the next one. */
     private static final int MAX_ENTRIES_IN_FLIGHT = 2;
@@ -50,6 +48,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private static final long NOT_LEADING = -1;
 
     private final Transport transport;
+    private final long maxTailBytes;
     private final SequencerMetrics metrics;
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unansweredCount = new AtomicInteger();
@@ -65,7 +64,8 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     /** One sequencer, from its start until leadership ends or one of its entries fails. */
     private record Epoch(long term, Sequencer sequencer, AtomicInteger entriesInFlight, AtomicBoolean failed) {}
 
-    public SequencerService(Transport transport, MeterRegistry registry) {
+    public SequencerService(long maxTailBytes, Transport transport, MeterRegistry registry) {
+        this.maxTailBytes = maxTailBytes;
         this.transport = transport;
         metrics = SequencerMetrics.register(registry);
         registry.gauge("tidemark.sequencer.queue", unansweredCount);
@@ -201,7 +201,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     /** Runs one sequencer and returns the last timestamp that it took. */
     private long runEpoch(long term, long usedTimestamp) {
-        Sequencer sequencer = new Sequencer(state, usedTimestamp, MAX_TAIL_BYTES, SequencerClock.SYSTEM, metrics);
+        Sequencer sequencer = new Sequencer(state, usedTimestamp, maxTailBytes, SequencerClock.SYSTEM, metrics);
         Epoch current = new Epoch(term, sequencer, new AtomicInteger(), new AtomicBoolean());
         epoch = current;
         while (leadingTerm == term && !current.failed().get()) {

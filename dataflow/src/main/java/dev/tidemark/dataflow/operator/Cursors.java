@@ -7,6 +7,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayDeque;
@@ -73,7 +74,7 @@ public final class Cursors {
     /** Returns what {@code mapper} adds to its list for each update. A batch ends early once it is full. */
     public static UpdateCursor mapUpdates(
             UpdateCursor input, Cancellation cancellation, BiConsumer<Update, List<Update>> mapper) {
-        return new MappingCursor(input, cancellation, mapper);
+        return new MappingCursor(input, cancellation, MemoryContext.UNTRACKED, mapper);
     }
 
     /** Returns the rows of each cursor that {@code cursors} supplies until it returns null. It is called when the last one ends. */
@@ -143,13 +144,15 @@ public final class Cursors {
     }
 
     /** Drains and closes {@code cursor}, or returns null as soon as it outgrows {@code maxCount} updates of ordinary size. */
-    static @Nullable List<Update> tryCollect(UpdateCursor cursor, long maxCount) {
+    static @Nullable List<Update> tryCollect(UpdateCursor cursor, long maxCount, MemoryContext memory) {
         List<Update> updates = new ArrayList<>();
         long sizeBytes = 0;
         try (cursor) {
             for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
                 updates.addAll(batch);
-                sizeBytes += UpdateBatch.estimateHeapBytes(batch);
+                long batchBytes = UpdateBatch.estimateHeapBytes(batch);
+                sizeBytes += batchBytes;
+                memory.reserveBytes(batchBytes);
                 if (updates.size() > maxCount || (sizeBytes - UpdateBatch.MAX_BYTES) / ORDINARY_ROW_BYTES > maxCount) {
                     return null;
                 }

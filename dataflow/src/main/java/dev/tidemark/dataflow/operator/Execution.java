@@ -4,6 +4,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.sort.ExternalSort;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * account. Closing it releases all memory and temporary files that they hold. Used by one thread at a time.
  */
 public final class Execution implements AutoCloseable {
-    /** Memory moves between the root account and the pool in multiples of this, so small statements never touch the pool. */
-    private static final long POOL_GRANULARITY_BYTES = 1 << 18;
+    /** The root execution reports to its {@link MemoryContext} once it has changed by this much. */
+    private static final long POOL_GRANULARITY_BYTES = 1 << 14;
 
     /** An operator may fill the memory of this many sort runs before it spills. */
     private static final int SORT_RUNS_IN_MEMORY = 4;
@@ -99,6 +100,14 @@ public final class Execution implements AutoCloseable {
         }
     }
 
+    /** As {@link Cursors#tryCollect}, and counts the updates while it collects them. */
+    @Nullable
+    List<Update> tryCollect(UpdateCursor cursor, long maxCount) {
+        try (MemoryContext memory = limits.memory().createChild()) {
+            return Cursors.tryCollect(cursor, maxCount, memory);
+        }
+    }
+
     Environment getEnvironment() {
         return environment;
     }
@@ -121,9 +130,9 @@ public final class Execution implements AutoCloseable {
         return !live && source.servesCommittedHistory();
     }
 
-    /** Like {@link Cursors#mapUpdates}, and checks for cancellation before each update. */
+    /** Like {@link Cursors#mapUpdates}, with the cancellation and the memory of this execution. */
     UpdateCursor mapUpdates(UpdateCursor input, BiConsumer<Update, List<Update>> mapper) {
-        return Cursors.mapUpdates(input, environment.getCancellation(), mapper);
+        return new MappingCursor(input, environment.getCancellation(), limits.memory(), mapper);
     }
 
     /** Returns whether the operator that has this execution as its memory account should move its state to disk. */
@@ -131,7 +140,7 @@ public final class Execution implements AutoCloseable {
         return reservedBytes > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR
                 && (reservedBytes > SORT_RUNS_IN_MEMORY * limits.sortRunBytes()
                         || getRoot().reservedBytes > limits.maxStatementBytes() / 2
-                        || limits.memoryPool().isScarce());
+                        || limits.memory().isScarce());
     }
 
     private Execution getRoot() {
@@ -159,7 +168,7 @@ public final class Execution implements AutoCloseable {
         return Cursors.withCloseAction(sort.createSort(columns).sort(updates), sort::close);
     }
 
-    /** Accounts for {@code byteCount} more bytes, or fewer if it is negative, and throws 53200 past a limit. */
+    /** Accounts for {@code byteCount} more bytes, or fewer if it is negative, and waits or throws as {@link MemoryContext#reserveBytes} does. */
     void reserveBytes(long byteCount) {
         reservedBytes += byteCount;
         if (parent != null) {
@@ -170,17 +179,15 @@ public final class Execution implements AutoCloseable {
     }
 
     private void synchronizeWithPool() {
-        if (reservedBytes < pooledBytes) {
-            limits.memoryPool().release(pooledBytes - reservedBytes);
-        } else if (reservedBytes <= limits.maxStatementBytes()) {
-            limits.memoryPool().acquire(reservedBytes - pooledBytes);
-        } else {
+        long changeBytes = reservedBytes - pooledBytes;
+        if (changeBytes > 0 && reservedBytes > limits.maxStatementBytes()) {
             throw SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
                     .withDetail("The statement needs more than " + (limits.maxStatementBytes() >> 20) + " MiB.")
                     .withHint("Select fewer rows.")
                     .toException();
         }
         pooledBytes = reservedBytes;
+        limits.memory().reserveBytes(changeBytes);
     }
 
     /** Returns the approximate heap size of a decoded row and its entry in a collection. */
@@ -193,7 +200,7 @@ public final class Execution implements AutoCloseable {
         if (parent != null) {
             parent.releaseQuietly(reservedBytes);
         } else if (pooledBytes != 0) {
-            limits.memoryPool().release(pooledBytes);
+            limits.memory().addBytes(-pooledBytes);
         }
         reservedBytes = 0;
         pooledBytes = 0;

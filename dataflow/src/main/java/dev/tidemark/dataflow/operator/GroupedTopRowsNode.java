@@ -65,7 +65,7 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
             if (!hasLargeGroups && condition.keys().size() > MAX_UNPROBED_GROUP_COUNT) {
                 List<Update> rows = areSampledGroupsLarge(condition, timestamp)
                         ? null
-                        : Cursors.tryCollect(
+                        : execution.tryCollect(
                                 loadWholeGroups(keys, timestamp),
                                 Math.min(1 << 18, condition.keys().size() * (MAX_SMALL_GROUP_ROW_COUNT + limit)));
                 if (rows != null) {
@@ -95,7 +95,7 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
                 ReadSpec group = access.createFilteredSpec(
                         new KeyCondition.Equal(condition.columns(), Set.of(key)), execution.getContext());
                 ReadSpec hint = topRows.createTopRowsSpec(group, maxRowCount + 1, true);
-                return Cursors.tryCollect(execution.getSource().read(hint, timestamp), maxRowCount) == null;
+                return execution.tryCollect(execution.getSource().read(hint, timestamp), maxRowCount) == null;
             });
         }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.PeekingIterator;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -111,6 +112,7 @@ final class JoinOperator implements Operator {
         private final Deque<Probe> pending = new ArrayDeque<>(2);
         private Iterator<List<Update>> batches = Collections.emptyIterator();
         private boolean inputEnded;
+        private long lastBatchBytes;
 
         /** Grows from 1, so that a LIMIT above the join does not pay for much read-ahead. */
         private int openProbeLimit = 1;
@@ -170,7 +172,7 @@ final class JoinOperator implements Operator {
         }
 
         private void fillQueue() {
-            while (pending.size() < openProbeLimit && hasNextBatch()) {
+            while (pending.size() < openProbeLimit && (pending.isEmpty() || mayReadAhead()) && hasNextBatch()) {
                 if (right.isOverLimit()) {
                     if (!pending.isEmpty()) {
                         return;
@@ -181,11 +183,18 @@ final class JoinOperator implements Operator {
             }
         }
 
+        /** The batches in the queue are counted in no context, so it holds several only while they are small and memory is not scarce. */
+        private boolean mayReadAhead() {
+            return lastBatchBytes <= 2L * UpdateBatch.MAX_BYTES
+                    && !execution.getLimits().memory().isScarce();
+        }
+
         private boolean hasNextBatch() {
             while (!batches.hasNext() && !inputEnded) {
                 List<Update> batch = input.next();
                 inputEnded = batch == null;
                 if (batch != null) {
+                    lastBatchBytes = UpdateBatch.estimateHeapBytes(batch);
                     batches = Lists.partition(batch, Cursors.BATCH_SIZE).iterator();
                 }
             }

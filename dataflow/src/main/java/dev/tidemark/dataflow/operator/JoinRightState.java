@@ -176,7 +176,7 @@ final class JoinRightState {
 
     private boolean tryLoadAll(long timestamp) {
         restartOperator(Strategy.LOAD_ALL);
-        List<Update> rows = Cursors.tryCollect(
+        List<Update> rows = execution.tryCollect(
                 requestAllRows(timestamp).rows(), execution.getLimits().maxJoinRowCount());
         if (rows != null) {
             rows.forEach(index::add);

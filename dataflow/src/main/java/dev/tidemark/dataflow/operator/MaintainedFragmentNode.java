@@ -123,7 +123,7 @@ record MaintainedFragmentNode(
             }
             try (Execution probe =
                     execution.createChild(execution.isLive(), new MeteredSource(execution.getSource(), rowBudget))) {
-                return Cursors.tryCollect(definition.start(probe).loadRows(keys, timestamp), rowBudget) != null;
+                return execution.tryCollect(definition.start(probe).loadRows(keys, timestamp), rowBudget) != null;
             } catch (MeteredSource.BudgetExceededException _) {
                 return false;
             }

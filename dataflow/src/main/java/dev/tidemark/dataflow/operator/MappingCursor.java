@@ -1,7 +1,9 @@
 package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayDeque;
@@ -11,14 +13,22 @@ import java.util.Queue;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Yields what a mapper adds to its list for each input update, in batches that are bounded in rows and in bytes. */
+/** Yields what a mapper adds to its list for each input update, in batches that are bounded in rows and in bytes. The rows that the mapper creates count in a memory context until the next batch is requested. */
 final class MappingCursor implements UpdateCursor {
+    private static final int MIN_COUNTED_BYTES = 4 << 10;
+
+    /** The objects of a row whose values are counted elsewhere. */
+    private static final int SHARED_ROW_BYTES = 80;
+
     private final UpdateCursor input;
     private final Cancellation cancellation;
+    private final MemoryContext memory;
     private final BiConsumer<Update, List<Update>> mapper;
     private final List<Update> mapped = new ArrayList<>(1);
     private List<Update> batch = List.of();
     private int position;
+    private long createdBytes;
+    private long reservedBytes;
 
     /**
      * The output of one update that did not fit its batch. Joined rows share their values until a consumer encodes them, so
@@ -26,9 +36,14 @@ final class MappingCursor implements UpdateCursor {
      */
     private @Nullable Queue<Update> overflow;
 
-    MappingCursor(UpdateCursor input, Cancellation cancellation, BiConsumer<Update, List<Update>> mapper) {
+    MappingCursor(
+            UpdateCursor input,
+            Cancellation cancellation,
+            MemoryContext memory,
+            BiConsumer<Update, List<Update>> mapper) {
         this.input = input;
         this.cancellation = cancellation;
+        this.memory = memory;
         this.mapper = mapper;
     }
 
@@ -42,6 +57,7 @@ final class MappingCursor implements UpdateCursor {
             }
             return output;
         }
+        releaseBatch();
         if (position == batch.size()) {
             batch = List.of();
             position = 0;
@@ -54,25 +70,50 @@ final class MappingCursor implements UpdateCursor {
         UpdateBatch output = new UpdateBatch(batch.size() - position);
         while (position < batch.size() && !output.isFull()) {
             cancellation.throwIfCancelled();
-            mapper.accept(batch.get(position++), mapped);
-            moveMappedUpdates(output);
+            Update update = batch.get(position++);
+            mapper.accept(update, mapped);
+            moveMappedUpdates(update.row(), output);
+        }
+        if (createdBytes >= MIN_COUNTED_BYTES) {
+            reservedBytes = createdBytes;
+            memory.reserveBytes(reservedBytes);
         }
         return output;
     }
 
-    private void moveMappedUpdates(UpdateBatch output) {
+    private void releaseBatch() {
+        memory.addBytes(-reservedBytes);
+        reservedBytes = 0;
+        createdBytes = 0;
+    }
+
+    private void moveMappedUpdates(Row inputRow, UpdateBatch output) {
         int index = 0;
         while (index < mapped.size() && !output.isFull()) {
-            output.add(mapped.get(index++));
+            Update update = mapped.get(index++);
+            long previousBytes = output.getSizeBytes();
+            output.add(update);
+            if (!isSameObject(update.row(), inputRow)) {
+                createdBytes += output.getSizeBytes() - previousBytes;
+            }
         }
         if (index < mapped.size()) {
             overflow = new ArrayDeque<>(mapped.subList(index, mapped.size()));
+            createdBytes += overflow.size()
+                    * (SHARED_ROW_BYTES
+                            + (long) Long.BYTES * mapped.getLast().row().getWidth());
         }
         mapped.clear();
     }
 
+    @SuppressWarnings("ReferenceEquality") // Row.equals would encode both rows.
+    private static boolean isSameObject(Row first, Row second) {
+        return first == second;
+    }
+
     @Override
     public void close() {
+        releaseBatch();
         input.close();
     }
 }

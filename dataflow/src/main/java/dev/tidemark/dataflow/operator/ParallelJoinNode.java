@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
     private static final int MAX_HELPER_COUNT = 5;
-
-    /** Bounds the helpers of all statements, so that other work keeps half of the processors. */
-    private static final Semaphore HELPER_PERMITS =
-            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
 
     private static final long POLL_INTERVAL_MILLIS = 50;
 
@@ -145,13 +141,21 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
         private List<Update> readOwnBatch() {
             while (runningHelperCount < MAX_HELPER_COUNT
                     && scan.continuesAfter(execution.getLimits().maxJoinKeyCount() / 4)
-                    && HELPER_PERMITS.tryAcquire()) {
-                Thread.ofPlatform().name("join-helper").daemon().start(this::runHelper);
+                    && tryStartHelper()) {
                 runningHelperCount++;
             }
             List<Update> batch = ownRows.next();
             ownRowsEnded = batch == null;
             return batch == null ? List.of() : batch;
+        }
+
+        private boolean tryStartHelper() {
+            try {
+                execution.getLimits().executors().joinHelpers().execute(this::runHelper);
+                return true;
+            } catch (RejectedExecutionException _) {
+                return false;
+            }
         }
 
         private void runHelper() {
@@ -161,8 +165,6 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
                 accumulateRows(rows);
             } catch (RuntimeException | Error e) {
                 lastMessage = new Failed(e);
-            } finally {
-                HELPER_PERMITS.release();
             }
             sendMessage(lastMessage);
         }

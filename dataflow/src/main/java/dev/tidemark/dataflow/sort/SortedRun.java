@@ -8,8 +8,14 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable sequence of sorted entries, in blocks that are all in memory or all in a file. */
-record SortedRun(List<Block> blocks, long sizeBytes, boolean inMemory) {
+/**
+ * An immutable sequence of sorted entries, in blocks that are all in memory or all in a file.
+ *
+ * @param heapBytes the size of the index of the blocks, and of the blocks themselves if they are in memory
+ * @param maxBlockBytes the size of the largest block that a reader must load from the file
+ */
+record SortedRun(List<Block> blocks, long sizeBytes, long heapBytes, int maxBlockBytes) {
+    private static final int BLOCK_OBJECT_BYTES = 112;
     private static final int BLOCK_BYTES = 1 << 14;
     private static final int MAX_INDEXED_KEY_BYTES = 256;
 
@@ -40,6 +46,8 @@ record SortedRun(List<Block> blocks, long sizeBytes, boolean inMemory) {
         private final ByteWriter writer = new ByteWriter(64);
         private Bytes firstKey = Bytes.EMPTY;
         private long sizeBytes;
+        private long heapBytes;
+        private int maxBlockBytes;
 
         /** The run stays in memory if {@code file} is null. */
         Builder(@Nullable SpillFile file) {
@@ -60,13 +68,15 @@ record SortedRun(List<Block> blocks, long sizeBytes, boolean inMemory) {
             if (writer.getLength() > 0) {
                 finishBlock();
             }
-            return new SortedRun(blocks, sizeBytes, file == null);
+            return new SortedRun(blocks, sizeBytes, heapBytes, maxBlockBytes);
         }
 
         private void finishBlock() {
             byte[] block = writer.toByteArray();
             blocks.add(new Block(firstKey, file == null ? () -> block : file.writeBlock(block)));
             sizeBytes += block.length;
+            heapBytes += BLOCK_OBJECT_BYTES + firstKey.getLength() + (file == null ? block.length : 0);
+            maxBlockBytes = file == null ? 0 : Math.max(maxBlockBytes, block.length);
             writer.reset();
         }
     }

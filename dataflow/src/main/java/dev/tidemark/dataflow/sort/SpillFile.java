@@ -37,7 +37,7 @@ final class SpillFile implements AutoCloseable {
         if (offset + length > MAX_FILE_BYTES) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a sort, join or aggregate needs more than " + (MAX_FILE_BYTES >> 30) + " GiB of disk");
+                    "a sort, join, aggregate or result needs more than " + (MAX_FILE_BYTES >> 30) + " GiB of disk");
         }
         try {
             ByteBuffer buffer = ByteBuffer.wrap(block);

@@ -5,8 +5,8 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
-import dev.tidemark.dataflow.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,13 @@ import org.jspecify.annotations.Nullable;
  * logarithmic number, so that a live dataflow reads a few blocks for each change.
  */
 public final class SpillStore implements AutoCloseable {
-    /** Memory is taken from the pool in steps of this size, and a smaller store takes none. */
-    private static final long RESERVATION_STEP_BYTES = 1 << 18;
+    /** Memory is counted in steps of this size. */
+    private static final long RESERVATION_STEP_BYTES = 1 << 14;
+
+    /** While memory is scarce, a buffer of this size is sorted at once, on the calling thread. */
+    private static final int SCARCE_BUFFER_BYTES = 1 << 20;
+
+    private static final int MIN_MERGE_BYTES = 4 << 20;
 
     /** The most full buffers that are sorted at the same time. */
     private static final int MAX_PENDING_RUN_COUNT = 3;
@@ -33,7 +39,12 @@ public final class SpillStore implements AutoCloseable {
     /** A smaller buffer is not worth a hand-off to another thread. */
     private static final int MIN_BACKGROUND_SORT_BYTES = 1 << 16;
 
-    private final MemoryPool memoryPool;
+    private final MemoryContext memory;
+    private final Executor executor;
+
+    /** The limit on the current blocks of all runs of one merge. Wide rows have large blocks, and need several passes. */
+    private final long maxMergeBytes;
+
     private final Cancellation cancellation;
     private final long maxBufferBytes;
     private final List<SortedRun> runs = new ArrayList<>();
@@ -42,11 +53,16 @@ public final class SpillStore implements AutoCloseable {
     private @Nullable SpillFile file;
     private @Nullable MergeReader reader;
     private boolean modified;
-    private long residentRunBytes;
+
+    /** The heap of {@link #runs}, and of the blocks that {@link #reader} holds. */
+    private long runHeapBytes;
+
     private long reservedBytes;
 
     public SpillStore(DataflowLimits limits, Cancellation cancellation) {
-        this.memoryPool = limits.memoryPool();
+        this.memory = limits.memory();
+        this.executor = limits.executors().compute();
+        this.maxMergeBytes = Math.max(MIN_MERGE_BYTES, limits.sortRunBytes());
         this.cancellation = cancellation;
         this.maxBufferBytes = Math.min(SortBuffer.MAX_BYTES, limits.sortRunBytes() / (MAX_PENDING_RUN_COUNT + 1));
     }
@@ -72,8 +88,11 @@ public final class SpillStore implements AutoCloseable {
             if (current != null) {
                 compactRuns();
             }
-            residentRunBytes =
-                    sumSizes(runs.stream().filter(SortedRun::inMemory).toList());
+            while (runs.size() > 2 && sumMergeBytes(runs) > maxMergeBytes) {
+                mergeRunGroups();
+            }
+            runHeapBytes = sumMergeBytes(runs)
+                    + runs.stream().mapToLong(SortedRun::heapBytes).sum();
             updateReservation();
             current = new MergeReader(runs);
             reader = current;
@@ -86,7 +105,8 @@ public final class SpillStore implements AutoCloseable {
     private void addEntry(byte[] key, int keyLength, Row row, long diff) {
         modified = true;
         buffer.add(key, keyLength, row.getEncoded(), diff);
-        if (buffer.getSizeBytes() >= maxBufferBytes) {
+        if (buffer.getSizeBytes() >= maxBufferBytes
+                || (buffer.getSizeBytes() >= SCARCE_BUFFER_BYTES && memory.isScarce())) {
             spillBuffer();
         }
         updateReservation();
@@ -96,19 +116,32 @@ public final class SpillStore implements AutoCloseable {
         SortBuffer fullBuffer = buffer;
         SpillFile target = openFile();
         buffer = new SortBuffer();
-        if (fullBuffer.getSizeBytes() < MIN_BACKGROUND_SORT_BYTES) {
-            runs.add(fullBuffer.sortEntries(target));
+        long sizeBytes = fullBuffer.getSizeBytes();
+        if (sizeBytes < MIN_BACKGROUND_SORT_BYTES || sizeBytes > 2 * maxBufferBytes || memory.isScarce()) {
+            awaitPendingRuns();
+            addRun(fullBuffer.sortEntries(target));
             return;
         }
         if (pendingRuns.size() == MAX_PENDING_RUN_COUNT) {
             awaitOldestRun();
         }
-        pendingRuns.add(CompletableFuture.supplyAsync(() -> fullBuffer.sortEntries(target)));
+        pendingRuns.add(CompletableFuture.supplyAsync(() -> fullBuffer.sortEntries(target), executor));
+    }
+
+    private void addRun(SortedRun run) {
+        runs.add(run);
+        runHeapBytes += run.heapBytes();
+    }
+
+    private void awaitPendingRuns() {
+        while (!pendingRuns.isEmpty()) {
+            awaitOldestRun();
+        }
     }
 
     private void awaitOldestRun() {
         try {
-            runs.add(pendingRuns.remove().join());
+            addRun(pendingRuns.remove().join());
         } catch (CompletionException e) {
             Throwables.throwIfUnchecked(Objects.requireNonNullElse(e.getCause(), e));
             throw e;
@@ -118,9 +151,7 @@ public final class SpillStore implements AutoCloseable {
     private void finishRuns() {
         SortedRun lastRun = buffer.getSizeBytes() == 0 ? null : buffer.sortEntries(null);
         buffer = new SortBuffer();
-        while (!pendingRuns.isEmpty()) {
-            awaitOldestRun();
-        }
+        awaitPendingRuns();
         if (lastRun != null) {
             runs.add(lastRun);
         }
@@ -140,10 +171,35 @@ public final class SpillStore implements AutoCloseable {
     /** A merge of all runs starts a new file, which frees the space of all earlier ones. */
     private void compactRuns() {
         List<SortedRun> inputs = runs.subList(findCompactionStart(), runs.size());
-        if (inputs.isEmpty()) {
+        if (inputs.isEmpty() || sumMergeBytes(inputs) > maxMergeBytes) {
             return;
         }
         try (SpillFile _ = inputs.size() == runs.size() ? detachFile() : null) {
+            SortedRun output = mergeRuns(inputs);
+            inputs.clear();
+            runs.add(output);
+        }
+    }
+
+    /** Replaces each group of runs that can be merged within {@link #maxMergeBytes} by one run in a new file. */
+    private void mergeRunGroups() {
+        List<SortedRun> inputs = List.copyOf(runs);
+        runs.clear();
+        try (SpillFile _ = detachFile()) {
+            for (int start = 0, end = 0; start < inputs.size(); start = end) {
+                long groupBytes = 0;
+                while (end < inputs.size()
+                        && (end - start < 2 || groupBytes + inputs.get(end).maxBlockBytes() <= maxMergeBytes)) {
+                    groupBytes += inputs.get(end++).maxBlockBytes();
+                }
+                runs.add(mergeRuns(inputs.subList(start, end)));
+            }
+        }
+    }
+
+    private SortedRun mergeRuns(List<SortedRun> inputs) {
+        try (MemoryContext blocks = memory.createChild()) {
+            blocks.reserveBytes(sumMergeBytes(inputs));
             SortedRun.Builder output = new SortedRun.Builder(sumSizes(inputs) < maxBufferBytes ? null : openFile());
             MergeReader merged = new MergeReader(inputs);
             merged.seek(Bytes.EMPTY);
@@ -151,9 +207,12 @@ public final class SpillStore implements AutoCloseable {
                 cancellation.throwIfCancelled();
                 output.append(merged.getEntry());
             }
-            inputs.clear();
-            runs.add(output.build());
+            return output.build();
         }
+    }
+
+    private static long sumMergeBytes(List<SortedRun> runs) {
+        return runs.stream().mapToLong(SortedRun::maxBlockBytes).sum();
     }
 
     private static long sumSizes(List<SortedRun> runs) {
@@ -174,24 +233,20 @@ public final class SpillStore implements AutoCloseable {
     }
 
     private void updateReservation() {
-        long changeBytes =
-                buffer.getSizeBytes() + pendingRuns.size() * maxBufferBytes + residentRunBytes - reservedBytes;
-        if (changeBytes >= RESERVATION_STEP_BYTES) {
-            memoryPool.acquire(changeBytes);
+        // An array that grows by doubling is on average half as large again as its contents.
+        long bufferBytes = (buffer.getSizeBytes() + pendingRuns.size() * maxBufferBytes) * 3 / 2;
+        long changeBytes = bufferBytes + runHeapBytes - reservedBytes;
+        if (Math.abs(changeBytes) >= RESERVATION_STEP_BYTES) {
             reservedBytes += changeBytes;
-        } else if (changeBytes <= -RESERVATION_STEP_BYTES) {
-            memoryPool.release(-changeBytes);
-            reservedBytes += changeBytes;
+            memory.reserveBytes(changeBytes);
         }
     }
 
     /** Frees the memory and the file. A sort that is still running then fails at its next block. */
     @Override
     public void close() {
-        if (reservedBytes != 0) {
-            memoryPool.release(reservedBytes);
-            reservedBytes = 0;
-        }
+        memory.addBytes(-reservedBytes);
+        reservedBytes = 0;
         if (detachFile() instanceof SpillFile detached) {
             detached.close();
         }

@@ -32,6 +32,10 @@ public final class UpdateBatch extends AbstractList<Update> implements RandomAcc
         return byteCount;
     }
 
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
     /** Returns whether the batch has reached {@link #MAX_ROW_COUNT} or {@link #MAX_BYTES}. */
     public boolean isFull() {
         return updates.size() >= MAX_ROW_COUNT || sizeBytes >= MAX_BYTES;

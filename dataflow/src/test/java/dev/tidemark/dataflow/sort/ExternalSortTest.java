@@ -2,10 +2,12 @@ package dev.tidemark.dataflow.sort;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.DataflowLimits;
-import dev.tidemark.dataflow.MemoryPool;
+import dev.tidemark.dataflow.FakeDatabase;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.SortKey;
@@ -30,7 +32,8 @@ class ExternalSortTest {
                 .limit(50_000)
                 .toList();
         MemoryPool pool = new MemoryPool(1 << 20);
-        DataflowLimits limits = new DataflowLimits(pool, 1 << 20, 1, 1, 1, 1, 1 << 19);
+        DataflowLimits limits = new DataflowLimits(
+                pool.openContext(Cancellation::new, 0), FakeDatabase.EXECUTORS, 1 << 20, 1, 1, 1, 1, 1 << 19);
 
         List<Update> output = new ArrayList<>();
         new ExternalSort(List.of(new SortKey(0, true, true)), limits)

@@ -8,8 +8,9 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.DataflowLimits;
-import dev.tidemark.dataflow.MemoryPool;
+import dev.tidemark.dataflow.FakeDatabase;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -39,7 +40,8 @@ class SpillStoreTest {
     void readsEqualThoseOfASortedMap(long runBytes, int maxAdditionCount, int prefixLength, int valueCount) {
         SplittableRandom random = new SplittableRandom(runBytes);
         String padding = "x".repeat(prefixLength);
-        DataflowLimits limits = new DataflowLimits(pool, 1, 1, 1, 1, 1, runBytes);
+        DataflowLimits limits = new DataflowLimits(
+                pool.openContext(Cancellation::new, 0), FakeDatabase.EXECUTORS, 1, 1, 1, 1, 1, runBytes);
         try (SpillStore store = new SpillStore(limits, new Cancellation())) {
             for (int round = 0; round < 12; round++) {
                 int additionCount = round % 4 == 0 ? maxAdditionCount : random.nextInt(maxAdditionCount / 10);

@@ -1,6 +1,8 @@
 package dev.tidemark.gateway.admission;
 
+import dev.tidemark.core.memory.MemoryPool;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 
 /**
  * The capacity of one gateway. Each kind of work has its own pool, so that a flood of one kind, or clients that stop reading,
@@ -11,8 +13,8 @@ import io.micrometer.core.instrument.MeterRegistry;
  * @param largeResults the queries that are still producing rows after those
  * @param tableFreeQueries the queries that read no table, so that operators can read system views under overload
  * @param streams the COPY and SUBSCRIBE statements that run for as long as their client sends or reads
- * @param memory the blocks that {@link MemoryAccount}s draw on
- * @param planningMemory the blocks that long texts take while they are parsed and planned
+ * @param memory what sessions, planning and statements count their bytes in
+ * @param maxWaitMillis the longest wait for a permit, or for the memory of a message or of planning
  */
 public record Admission(
         CapacityPool statements,
@@ -20,8 +22,8 @@ public record Admission(
         CapacityPool largeResults,
         CapacityPool tableFreeQueries,
         CapacityPool streams,
-        CapacityPool memory,
-        CapacityPool planningMemory) {
+        MemoryPool memory,
+        long maxWaitMillis) {
     /** Enough to fill every replication round, and few enough that no queue behind the gateway reaches a timeout. */
     private static final int MAX_RUNNING_STATEMENTS = 1024;
 
@@ -32,30 +34,27 @@ public record Admission(
     /** A large result waits while it holds the permit that it started with, so it gives up sooner. */
     private static final int LARGE_RESULT_WAIT_DIVISOR = 10;
 
-    /** An open scan holds a page from each partition: up to about 6 MB of objects with 12 partitions. */
-    private static final long SCAN_BYTES = 8 << 20;
+    /** Scans may fill half of the pool with a page from each of 12 partitions before they wait for memory. */
+    private static final long SCAN_BYTES = 13 << 20;
 
-    private static final int HEAP_FRACTION_DIVISOR = 4;
-
-    /** Returns the default limits. Each pool that stands for memory may take a quarter of the heap. */
-    public static Admission createDefault(MeterRegistry meters) {
-        return create(
-                MAX_RUNNING_STATEMENTS,
-                Runtime.getRuntime().maxMemory() / HEAP_FRACTION_DIVISOR,
-                MAX_WAIT_MILLIS,
-                meters);
+    /** Returns the default limits for {@code memory}. */
+    public static Admission createDefault(MemoryPool memory, MeterRegistry meters) {
+        return create(MAX_RUNNING_STATEMENTS, memory, MAX_WAIT_MILLIS, meters);
     }
 
-    public static Admission create(int maxStatementCount, long poolBytes, long maxWaitMillis, MeterRegistry meters) {
-        int blockCount = Math.toIntExact(poolBytes / MemoryAccount.BLOCK_BYTES);
-        int scanCount = Math.clamp(poolBytes / SCAN_BYTES, 1, MAX_RUNNING_STATEMENTS);
+    public static Admission create(int maxStatementCount, MemoryPool memory, long maxWaitMillis, MeterRegistry meters) {
+        int scanCount = Math.clamp(memory.getCapacityBytes() / SCAN_BYTES, 1, MAX_RUNNING_STATEMENTS);
+        Tags tags = Tags.of("resource", "memory bytes");
+        meters.gauge("tidemark.gateway.admission.used", tags, memory, MemoryPool::getUsedBytes);
+        meters.gauge("tidemark.gateway.admission.waiting", tags, memory, MemoryPool::getWaiterCount);
+        meters.more().counter("tidemark.gateway.admission.refusals", tags, memory, MemoryPool::getRefusalCount);
         return new Admission(
                 new CapacityPool("concurrent statements", maxStatementCount, maxWaitMillis, meters),
                 new CapacityPool("concurrent scans", scanCount, maxWaitMillis, meters),
                 new CapacityPool("open large results", scanCount, maxWaitMillis / LARGE_RESULT_WAIT_DIVISOR, meters),
                 new CapacityPool("concurrent queries without tables", MAX_TABLE_FREE_QUERIES, maxWaitMillis, meters),
                 new CapacityPool("concurrent streams", MAX_RUNNING_STREAMS, maxWaitMillis, meters),
-                new CapacityPool("input blocks of 64 KiB", blockCount, maxWaitMillis, meters),
-                new CapacityPool("planning blocks of 64 KiB", blockCount, maxWaitMillis, meters));
+                memory,
+                maxWaitMillis);
     }
 }

@@ -3,47 +3,64 @@ package dev.tidemark.gateway.admission;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.core.memory.MemoryPool;
 
 /**
- * The bytes of client input that one session retains: large messages, queued statements, prepared statements and portals.
- * Up to an allowance they touch no shared state; the excess comes from the gateway's pool. For one thread at a time.
+ * The memory of one session outside its transactions: the connection, large messages, queued statements, prepared statements,
+ * portals and rows that wait for the client. It keeps some slack, so that a steady session touches no shared state. For one
+ * thread at a time.
  */
 public final class MemoryAccount {
-    /** The size of one unit of the pool. */
+    /** A smaller message is not counted while it arrives, because the connection's input queue bounds it. */
     public static final int BLOCK_BYTES = 64 << 10;
 
-    private static final long ALLOWANCE_BYTES = 4L * BLOCK_BYTES;
+    /** The thread, the channel and the settings of an idle session. */
+    public static final int SESSION_BYTES = 8 << 10;
 
-    private final CapacityPool pool;
+    private static final int STEP_BYTES = 4 << 10;
+    private static final int MAX_SLACK_BYTES = 16 << 10;
+    private static final Cancellation NEVER_CANCELLED = new Cancellation();
+
+    private final MemoryContext context;
+    private final long maxInputBytes;
     private long usedBytes;
-    private int blockCount;
+    private long reservedBytes;
 
-    public MemoryAccount(CapacityPool pool) {
-        this.pool = pool;
+    public MemoryAccount(Admission admission) {
+        context = admission.memory().openContext(() -> NEVER_CANCELLED, admission.maxWaitMillis());
+        context.addBytes(SESSION_BYTES);
+        maxInputBytes = admission.memory().getCapacityBytes() / 16 * 5 + MemoryPool.SMALL_BYTES;
     }
 
-    /** Throws 53000 if the gateway has no memory to spare, or 54000 if the session alone would take half of the pool. */
+    /** Returns the context for memory that does not count toward the session's limit on input. */
+    public MemoryContext getContext() {
+        return context;
+    }
+
+    /** Throws 53000 if the gateway has no memory to spare, or 54000 if the session's input would exceed its limit. */
     public void reserveBytes(long bytes) {
-        int requiredBlockCount = countBlocks(usedBytes + bytes);
-        if (requiredBlockCount > blockCount) {
-            if (requiredBlockCount > pool.getCapacity() / 2) {
+        long missingBytes = usedBytes + bytes - reservedBytes;
+        if (missingBytes > 0) {
+            if (usedBytes + bytes > maxInputBytes) {
                 throw new SqlException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "the session's messages, queued statements, prepared statements and portals exceed its limit of %d bytes"
-                                .formatted((long) pool.getCapacity() / 2 * BLOCK_BYTES));
+                                .formatted(maxInputBytes));
             }
-            pool.acquire(requiredBlockCount - blockCount, new Cancellation());
-            blockCount = requiredBlockCount;
+            long stepBytes = Math.max(STEP_BYTES, missingBytes);
+            context.acquireBytes(stepBytes);
+            reservedBytes += stepBytes;
         }
         usedBytes += bytes;
     }
 
     public void releaseBytes(long bytes) {
         usedBytes -= bytes;
-        int requiredBlockCount = countBlocks(usedBytes);
-        if (requiredBlockCount < blockCount) {
-            pool.release(blockCount - requiredBlockCount);
-            blockCount = requiredBlockCount;
+        long excessBytes = reservedBytes - usedBytes - MAX_SLACK_BYTES;
+        if (excessBytes > STEP_BYTES) {
+            context.addBytes(-excessBytes);
+            reservedBytes -= excessBytes;
         }
     }
 
@@ -52,11 +69,8 @@ public final class MemoryAccount {
         usedBytes += bytes;
     }
 
+    /** Ends the account. */
     public void releaseAll() {
-        releaseBytes(usedBytes);
-    }
-
-    private static int countBlocks(long bytes) {
-        return Math.toIntExact(Math.ceilDiv(Math.max(0, bytes - ALLOWANCE_BYTES), BLOCK_BYTES));
+        context.close();
     }
 }

@@ -14,6 +14,8 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.Empty;
@@ -33,8 +35,9 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         this.services = services;
     }
 
-    public ClusterCoordinator(int nodeId, Transport transport, LeaderClient leader, MeterRegistry registry) {
-        this(Services.create(nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, transport, leader::call));
+    public ClusterCoordinator(
+            int nodeId, QueryResources resources, Transport transport, LeaderClient leader, MeterRegistry registry) {
+        this(Services.create(nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, resources, transport, leader::call));
         services.views().startPolling();
         registry.gauge("tidemark.coordinator.history.holds", services.holds(), Set::size);
     }
@@ -45,6 +48,11 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         return new GatewayStatus(
                 services.instanceId(),
                 services.holds().stream().mapToLong(HistoryHold::getTimestamp).reduce(knownTimestamp, Math::min));
+    }
+
+    @Override
+    public QueryResources getResources() {
+        return services.resources();
     }
 
     @Override
@@ -90,7 +98,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
                 }));
         state.setCancellation(cancellation);
         RoundResult result;
-        try (Workspace workspace = new Workspace(services, state, view, false)) {
+        try (MemoryContext _ = state.getLimits().memory();
+                Workspace workspace = new Workspace(services, state, view, false)) {
             writes.forEach(workspace::add);
             result = new CommitRound(
                             services,
@@ -151,7 +160,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public ClusterSource openSource(Cancellation cancellation) {
-        return services.openSource(() -> cancellation, this::getCatalog, null);
+        return services.openSource(() -> cancellation, this::getCatalog, null, MemoryContext.UNTRACKED);
     }
 
     @Override

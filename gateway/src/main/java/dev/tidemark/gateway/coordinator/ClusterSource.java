@@ -8,6 +8,7 @@ import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -64,6 +65,11 @@ public final class ClusterSource implements DataSource {
         return new ClusterSource(transport, context, () -> fixedCatalog);
     }
 
+    /** Returns a source whose pages count in {@code memory} until they have been consumed. */
+    public ClusterSource withMemory(MemoryContext memory) {
+        return new ClusterSource(transport, context.withMemory(memory), catalog);
+    }
+
     /** Changes with the timestamps of their transactions, in no order. */
     public interface HistoryCursor extends UpdateCursor {
         /** Returns the timestamp of each update in the batch that {@link #next} returned last. */
@@ -115,7 +121,7 @@ public final class ClusterSource implements DataSource {
     /** Returns a staged row whose key would not be unique, or null. {@code requests} creates the request of a partition. */
     @Nullable
     Update validateStage(Set<Integer> partitions, IntFunction<WorkerProtocol.ValidateStage> requests) {
-        WorkerCall call = new WorkerCall(
+        try (WorkerCall call = new WorkerCall(
                 context,
                 partitions,
                 true,
@@ -123,10 +129,11 @@ public final class ClusterSource implements DataSource {
                         worker,
                         WorkerProtocol.VALIDATE_STAGE,
                         requests.apply(cursors.getFirst().partition()),
-                        VALIDATION_TIMEOUT_MILLIS));
-        for (WorkerProtocol.Rows rows = call.next(); rows != null; rows = call.next()) {
-            if (!rows.updates().isEmpty()) {
-                return rows.updates().getFirst();
+                        VALIDATION_TIMEOUT_MILLIS))) {
+            for (WorkerProtocol.Rows rows = call.next(); rows != null; rows = call.next()) {
+                if (!rows.updates().isEmpty()) {
+                    return rows.updates().getFirst();
+                }
             }
         }
         return null;
@@ -232,7 +239,10 @@ public final class ClusterSource implements DataSource {
 
         @Override
         public void close() {
-            call = null;
+            if (call != null) {
+                call.close();
+                call = null;
+            }
         }
     }
 }

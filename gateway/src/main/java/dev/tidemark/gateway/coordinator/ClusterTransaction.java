@@ -67,7 +67,8 @@ final class ClusterTransaction implements Transaction {
                 statement.context(),
                 cancellation,
                 state.getOptions().systemRelations(),
-                sequenceId -> services.sequences().allocateValue(sequenceId, cancellation));
+                sequenceId -> services.sequences().allocateValue(sequenceId, cancellation),
+                state.getLimits());
         return QueryCursor.open(plan, environment, getReadTimestamp());
     }
 
@@ -136,6 +137,7 @@ final class ClusterTransaction implements Transaction {
             if (error != null) {
                 throw error.toException();
             }
+            state.getLimits().memory().checkRetention();
         } catch (SqlException e) {
             // Unless planning failed, an undefined table is one that a worker has already dropped.
             boolean isPlanStale = e.getState() == SqlState.UNDEFINED_TABLE
@@ -207,6 +209,7 @@ final class ClusterTransaction implements Transaction {
     @Override
     public void close() {
         closeWorkspace();
+        state.getLimits().memory().close();
         if (snapshot != null) {
             snapshot.close();
         }

@@ -5,6 +5,7 @@ import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ public interface Coordinator {
     Catalog getCatalog();
 
     Topology getTopology();
+
+    /** Returns the memory and the threads that all work of this gateway shares. */
+    QueryResources getResources();
 
     /** Returns a catalog that includes every change committed before the call. */
     Catalog refreshCatalog(Cancellation cancellation);

@@ -27,7 +27,9 @@ final class QueryCursor implements UpdateCursor {
         Dataflow dataflow = plan.getDataflow().start(environment, DataflowPlan.Mode.ONE_SHOT);
         try {
             return ResultOrdering.sortAndProject(
-                    new QueryCursor(dataflow, dataflow.hydrate(timestamp)), (StatementPlan.Query) plan.getPlan());
+                    new QueryCursor(dataflow, dataflow.hydrate(timestamp)),
+                    (StatementPlan.Query) plan.getPlan(),
+                    environment.getLimits());
         } catch (RuntimeException e) {
             dataflow.close();
             throw e;

@@ -5,6 +5,7 @@ import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.ResultRows;
 import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.ResultOrdering;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.StatementPlan;
@@ -51,7 +52,10 @@ final class Results {
         return new StatementResult(
                 rowCount,
                 plan != null && plan.getPlan() instanceof StatementPlan.Query query
-                        ? ResultOrdering.sortAndProject(rows, query)
+
+                        // The transaction may have committed, so this sort must not be refused. It spills early
+                        // instead.
+                        ? ResultOrdering.sortAndProject(rows, query, DataflowLimits.DEFAULT)
                         : rows);
     }
 }

@@ -2,6 +2,8 @@ package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.Transport;
 import java.util.Set;
@@ -19,6 +21,7 @@ record Services(
         long instanceId,
         Platform platform,
         RequestLimits limits,
+        QueryResources resources,
         Transport transport,
         LeaderCaller leader,
         ViewTracker views,
@@ -31,12 +34,18 @@ record Services(
         Set<HistoryHold> holds,
         Cancellation shutdown) {
     static Services create(
-            int nodeId, Platform platform, RequestLimits limits, Transport transport, LeaderCaller leader) {
+            int nodeId,
+            Platform platform,
+            RequestLimits limits,
+            QueryResources resources,
+            Transport transport,
+            LeaderCaller leader) {
         SequencerClient sequencer = new SequencerClient(leader, platform);
         return new Services(
                 platform.generateRandom(),
                 platform,
                 limits,
+                resources,
                 transport,
                 leader,
                 new ViewTracker(leader, platform),
@@ -57,10 +66,14 @@ record Services(
     }
 
     ClusterSource openSource(
-            Supplier<Cancellation> cancellation, Supplier<Catalog> catalog, @Nullable Integer replicaIndex) {
+            Supplier<Cancellation> cancellation,
+            Supplier<Catalog> catalog,
+            @Nullable Integer replicaIndex,
+            MemoryContext memory) {
         return new ClusterSource(
                 transport,
-                new WorkerCall.Context(platform, () -> views.getView().topology(), chooser, cancellation, replicaIndex),
+                new WorkerCall.Context(
+                        platform, () -> views.getView().topology(), chooser, cancellation, replicaIndex, memory),
                 catalog);
     }
 }

@@ -17,6 +17,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayDeque;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Stage {
 
     private static final int MAX_CHUNKS_IN_FLIGHT = 6;
+    private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
 
     /** With more keys staged since a validation, the next one checks the whole stage. */
     private static final int MAX_UNVALIDATED_KEY_COUNT = 1 << 18;
@@ -48,7 +50,14 @@ final class Stage {
     /** A throttled stage makes up for this much delay, because the chunks of all partitions fill at about the same time. */
     private static final long MAX_THROTTLE_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** With many partitions and tables, the chunks are sent before they are full. */
+    private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
+    private static final int UNVALIDATED_KEY_BYTES = 64;
+    private static final int RESERVATION_STEP_BYTES = 1 << 16;
+
     private final Services services;
+    private final MemoryContext memory;
     private final SequencerClient sequencer;
     private final Supplier<Cancellation> cancellation;
     private final long id;
@@ -67,13 +76,18 @@ final class Stage {
     private long validatedTimestamp;
     private long unpreparedBytes;
     private long nextSendNanos;
+    private long peakBufferedBytes;
+    private long pendingBytes;
+    private long unvalidatedBytes;
 
     private record TablePartition(int tableId, int partition) {}
 
-    private record PendingChunk(SequencerRequest.AppendChunk request, CompletableFuture<SequencerResponse> call) {}
+    private record PendingChunk(
+            SequencerRequest.AppendChunk request, CompletableFuture<SequencerResponse> call, long sizeBytes) {}
 
-    Stage(Services services, Supplier<Cancellation> cancellation) {
+    Stage(Services services, Supplier<Cancellation> cancellation, MemoryContext parentMemory) {
         this.services = services;
+        memory = parentMemory.createChild();
         sequencer = services.sequencer();
         this.cancellation = cancellation;
         nextSendNanos = services.platform().getNanos();
@@ -106,6 +120,7 @@ final class Stage {
         if (chunk != null) {
             sendChunks(List.of(chunk));
         }
+        limitMemory();
     }
 
     /** Adds the result of a worker. The next validation checks the whole stage, because its keys are not known. */
@@ -116,9 +131,22 @@ final class Stage {
         changes.chunks().stream()
                 .filter(chunk -> changes.newKeyBounds().containsKey(chunk.tableId()))
                 .forEach(chunk -> newKeyPartitions.add(chunk.partition()));
-        unvalidatedKeys.clear();
+        clearUnvalidatedKeys();
         validatedTimestamp = 0;
         buffers.addChanges(changes, chunk -> sendChunks(List.of(chunk)));
+        limitMemory();
+    }
+
+    private void limitMemory() {
+        if (buffers.getBufferedBytes() > MAX_BUFFERED_BYTES) {
+            flushChunks(0);
+        }
+        // The arrays of the buffers grow by doubling, and keep their size.
+        peakBufferedBytes = Math.max(peakBufferedBytes, buffers.getBufferedBytes());
+        long changeBytes = 3 * peakBufferedBytes + pendingBytes + unvalidatedBytes - memory.getUsedBytes();
+        if (Math.abs(changeBytes) >= RESERVATION_STEP_BYTES) {
+            memory.reserveBytes(changeBytes);
+        }
     }
 
     /** Returns reads that cover every key that the stage inserts. */
@@ -149,7 +177,7 @@ final class Stage {
             }
         }
         validatedTimestamp = timestamp;
-        unvalidatedKeys.clear();
+        clearUnvalidatedKeys();
         return null;
     }
 
@@ -173,12 +201,18 @@ final class Stage {
         return new CommitRequest.StageCommit(id, chunkCount, buffers.getKeyBounds(), buffers.copyChunks());
     }
 
+    private void clearUnvalidatedKeys() {
+        unvalidatedKeys.clear();
+        unvalidatedBytes = 0;
+    }
+
     private void addUnvalidatedKey(TableUpdate update) {
         unvalidatedKeys.put(
                 new TablePartition(update.tableId(), Topology.getPartition(update.key(), partitionCount)),
                 update.key());
-        if (unvalidatedKeys.size() > MAX_UNVALIDATED_KEY_COUNT) {
-            unvalidatedKeys.clear();
+        unvalidatedBytes += UNVALIDATED_KEY_BYTES + update.key().getLength();
+        if (unvalidatedKeys.size() > MAX_UNVALIDATED_KEY_COUNT || unvalidatedBytes > 2L * MAX_BUFFERED_BYTES) {
+            clearUnvalidatedKeys();
             validatedTimestamp = 0;
         }
     }
@@ -205,7 +239,8 @@ final class Stage {
         SequencerRequest.AppendChunk request = new SequencerRequest.AppendChunk(id, chunkCount, chunks);
         chunkCount = request.sequence() + 1;
         unpreparedBytes += byteCount;
-        pendingChunks.add(new PendingChunk(request, sequencer.startCall(request)));
+        pendingChunks.add(new PendingChunk(request, sequencer.startCall(request), byteCount));
+        pendingBytes += byteCount;
         awaitChunks(MAX_CHUNKS_IN_FLIGHT);
     }
 
@@ -220,14 +255,15 @@ final class Stage {
     }
 
     private void awaitChunks(int maxPendingCount) {
-        while (pendingChunks.size() > maxPendingCount) {
+        while (pendingChunks.size() > maxPendingCount
+                || (pendingChunks.size() > 1 && pendingBytes > MAX_BYTES_IN_FLIGHT)) {
             PendingChunk chunk = pendingChunks.element();
             chunkTimestamp = Math.max(
                     chunkTimestamp,
                     sequencer
                             .finishCall(chunk.call(), chunk.request(), cancellation.get())
                             .timestamp());
-            pendingChunks.remove();
+            pendingBytes -= pendingChunks.remove().sizeBytes();
         }
     }
 }

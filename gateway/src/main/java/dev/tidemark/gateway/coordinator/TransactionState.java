@@ -2,6 +2,7 @@ package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionState {
     private final TransactionOptions options;
     private final long arrivalTimestamp;
+    private final DataflowLimits limits;
     private final ClusterSource source;
     private ReadSet queryReads = new ReadSet();
     private Cancellation cancellation = new Cancellation();
@@ -26,7 +28,8 @@ final class TransactionState {
         ClusterView view = services.views().getView();
         arrivalTimestamp = view.timestamp();
         catalog = view.catalog();
-        source = services.openSource(() -> cancellation, () -> catalog, options.replicaIndex());
+        limits = services.resources().openLimits(() -> cancellation);
+        source = services.openSource(() -> cancellation, () -> catalog, options.replicaIndex(), limits.memory());
     }
 
     TransactionOptions getOptions() {
@@ -36,6 +39,11 @@ final class TransactionState {
     /** Returns a timestamp from before the transaction's statements arrived. */
     long getArrivalTimestamp() {
         return arrivalTimestamp;
+    }
+
+    /** Returns the limits of the transaction, whose memory context the owner of this state closes. */
+    DataflowLimits getLimits() {
+        return limits;
     }
 
     ClusterSource getSource() {

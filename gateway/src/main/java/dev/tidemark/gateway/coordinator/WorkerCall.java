@@ -2,23 +2,29 @@ package dev.tidemark.gateway.coordinator;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.commit.protocol.WorkerProtocol.ReadResponse;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.loop.Mailbox;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -31,8 +37,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each page is asked of one replica, and of another if that one fails or is slow. A response counts only if none of its
  * pages has been answered already, so every page is delivered exactly once. One thread at a time uses a call.
+ *
+ * <p>A page counts in the statement's memory from its arrival until the next one is taken. A page for which there is no room is
+ * discarded on arrival. The call then reads one page at a time, and acquires the memory before it asks.
  */
-final class WorkerCall {
+final class WorkerCall implements AutoCloseable {
+    /** The size of the pages that are requested ahead, if they are like the last one. */
+    private static final long MAX_READ_AHEAD_BYTES = 48 << 20;
+
+    /** A smaller page is always accepted, so that no shortage fails the look-up of an outcome. */
+    private static final long MIN_DISCARDED_BYTES = 16 << 10;
+
     private static final long BULK_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long CANCELLATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -43,6 +58,12 @@ final class WorkerCall {
     /** The page that each unfinished partition is waiting for. */
     private final Map<Integer, Page> pages = new HashMap<>();
 
+    /** The pages that are not requested yet. */
+    private final Queue<PartitionCursor> queuedCursors = new ArrayDeque<>(0);
+
+    private final MemoryContext memory;
+    private long currentPageBytes;
+    private long expectedPageBytes;
     private boolean isBulk;
     private long hedgeNanos;
 
@@ -61,7 +82,12 @@ final class WorkerCall {
             Supplier<Topology> topology,
             ReplicaChooser chooser,
             Supplier<Cancellation> cancellation,
-            @Nullable Integer replicaIndex) {}
+            @Nullable Integer replicaIndex,
+            MemoryContext memory) {
+        Context withMemory(MemoryContext newMemory) {
+            return new Context(platform, topology, chooser, cancellation, replicaIndex, newMemory);
+        }
+    }
 
     /**
      * Sends the first requests.
@@ -71,6 +97,7 @@ final class WorkerCall {
     WorkerCall(Context context, Collection<Integer> partitions, boolean isBulk, Sender sender) {
         this.context = context;
         this.sender = sender;
+        memory = context.memory().createChild();
         rotation = (int) context.platform().generateRandom();
         this.isBulk = isBulk;
         partitions.forEach(partition -> pages.put(partition, new Page(new PartitionCursor(partition, Bytes.EMPTY))));
@@ -79,19 +106,71 @@ final class WorkerCall {
 
     /** Blocks for the next response, and returns null after the last. The pages that follow it are already requested. */
     WorkerProtocol.@Nullable Rows next() {
-        while (!pages.isEmpty()) {
+        memory.addBytes(-currentPageBytes);
+        currentPageBytes = 0;
+        while (!pages.isEmpty() || !queuedCursors.isEmpty()) {
+            if (pages.isEmpty()) {
+                requestReservedPage();
+            }
             Attempt attempt = awaitAttempt();
             if (attempt == null) {
                 hedgeSlowPages();
+            } else if (attempt.isDiscarded) {
+                requeuePages(attempt);
             } else if (attempt.response instanceof WorkerProtocol.Rows rows
                     && attempt.pages.stream().allMatch(this::isCurrent)) {
                 acceptRows(attempt, rows);
                 return rows;
             } else {
+                memory.addBytes(-attempt.sizeBytes);
                 retryAttempt(attempt);
             }
         }
+        close();
         return null;
+    }
+
+    /** Releases the memory of all pages, including those that arrive later. */
+    @Override
+    public void close() {
+        memory.close();
+    }
+
+    private void requestReservedPage() {
+        memory.acquireBytes(expectedPageBytes);
+        Page page = new Page(queuedCursors.remove());
+        page.reservedBytes = expectedPageBytes;
+        pages.put(page.cursor.partition(), page);
+        dispatchPages(List.of(page));
+    }
+
+    private void requestPagesAhead() {
+        List<Page> nextPages = new ArrayList<>();
+        while (!queuedCursors.isEmpty()
+                && pages.size() * expectedPageBytes < MAX_READ_AHEAD_BYTES
+                && memory.hasRoomFor((pages.size() + 1) * expectedPageBytes)) {
+            Page page = new Page(queuedCursors.remove());
+            pages.put(page.cursor.partition(), page);
+            nextPages.add(page);
+        }
+        if (!nextPages.isEmpty()) {
+            dispatchPages(nextPages);
+        }
+    }
+
+    private void requeuePages(Attempt attempt) {
+        expectedPageBytes = attempt.sizeBytes;
+        for (Page page : attempt.pages) {
+            if (isCurrent(page)) {
+                removePage(page);
+                queuedCursors.add(page.cursor);
+            }
+        }
+    }
+
+    private void removePage(Page page) {
+        pages.remove(page.cursor.partition());
+        memory.addBytes(-page.reservedBytes);
     }
 
     private @Nullable Attempt awaitAttempt() {
@@ -107,16 +186,19 @@ final class WorkerCall {
             context.chooser().recordLatency(attempt.endNanos - attempt.startNanos);
         }
         for (Page page : attempt.pages) {
-            pages.remove(page.cursor.partition());
+            removePage(page);
             if (page.firstNodeId != attempt.nodeId) {
                 context.chooser().markSuspect(page.firstNodeId);
             }
         }
+        currentPageBytes = attempt.sizeBytes;
         if (!rows.unfinished().isEmpty()) {
             isBulk = true;
-            List<Page> nextPages = rows.unfinished().stream().map(Page::new).toList();
-            nextPages.forEach(page -> pages.put(page.cursor.partition(), page));
-            dispatchPages(nextPages);
+            expectedPageBytes = attempt.sizeBytes;
+            queuedCursors.addAll(rows.unfinished());
+        }
+        if (!queuedCursors.isEmpty()) {
+            requestPagesAhead();
         }
     }
 
@@ -199,11 +281,38 @@ final class WorkerCall {
                     attempt.response = response;
                     attempt.failure = failure instanceof CompletionException ? failure.getCause() : failure;
                     attempt.endNanos = context.platform().getNanos();
-                    if (response instanceof WorkerProtocol.Rows) {
+                    if (response instanceof WorkerProtocol.Rows rows) {
                         context.chooser().recordAnswer(attempt.nodeId, attempt.endNanos - attempt.startNanos);
+                        admitPage(attempt, rows);
                     }
                     finishedAttempts.add(attempt);
                 });
+    }
+
+    /** Runs on a network thread. */
+    private void admitPage(Attempt attempt, WorkerProtocol.Rows rows) {
+        attempt.sizeBytes = estimateHeapBytes(rows);
+        long reservedBytes = attempt.pages.getFirst().reservedBytes;
+        if (attempt.sizeBytes <= Math.max(MIN_DISCARDED_BYTES, 2 * reservedBytes)
+                || memory.hasRoomFor(attempt.sizeBytes)) {
+            memory.addBytes(attempt.sizeBytes);
+        } else {
+            attempt.response = null;
+            attempt.isDiscarded = true;
+        }
+    }
+
+    private static long estimateHeapBytes(WorkerProtocol.Rows rows) {
+        long byteCount = UpdateBatch.estimateHeapBytes(rows.updates());
+        if (rows.changes() instanceof EncodedChanges changes) {
+            byteCount += changes.chunks().stream()
+                            .mapToLong(chunk -> chunk.updates().getLength())
+                            .sum()
+                    + changes.returningRows().stream()
+                            .mapToLong(Row::estimateHeapBytes)
+                            .sum();
+        }
+        return byteCount;
     }
 
     private List<Integer> getReplicas(Page page) {
@@ -229,6 +338,10 @@ final class WorkerCall {
         private final Set<Integer> incapableNodeIds = new IntArraySet();
 
         private @Nullable SqlException permanentFailure;
+
+        /** The memory that was acquired for the response. It is set before the first request. */
+        private long reservedBytes;
+
         private int firstNodeId = -1;
         private long lastSendNanos;
         private String failureReason = "";
@@ -272,6 +385,8 @@ final class WorkerCall {
         private final List<Page> pages;
         private final long startNanos;
         private long endNanos;
+        private long sizeBytes;
+        private boolean isDiscarded;
         private @Nullable ReadResponse response;
         private @Nullable Throwable failure;
 

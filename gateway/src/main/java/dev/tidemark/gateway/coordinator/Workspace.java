@@ -17,6 +17,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -36,6 +37,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private final List<Statement> statements = new ArrayList<>();
     private final LiveTransaction live;
     private final HistoryHold hold;
+    private final DataflowLimits limits;
     private volatile @Nullable Stage stage;
     private boolean stageCommitted;
     private @Nullable SqlError resubmissionError;
@@ -57,6 +59,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     Workspace(Services services, TransactionState state, ClusterView view, boolean mustStaySmall) {
         this.services = services;
         this.state = state;
+        limits = state.getLimits().withMemory(state.getLimits().memory().createChild());
         state.setCatalog(view.catalog());
         hold = new HistoryHold(services.holds(), view.timestamp());
         live = new LiveTransaction(this, view.catalog(), view.timestamp(), new WorkingSet(), mustStaySmall);
@@ -75,7 +78,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     Stage openStage() {
         Stage current = stage;
         if (current == null) {
-            current = new Stage(services, state::getCancellation);
+            current = new Stage(services, state::getCancellation, limits.memory());
             stage = current;
             state.setStage(current);
         }
@@ -161,6 +164,11 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     @Override
+    public DataflowLimits getDataflowLimits() {
+        return limits;
+    }
+
+    @Override
     public void stageUpdate(TableUpdate update) {
         openStage().add(update, live.getCatalog());
     }
@@ -197,6 +205,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     public void close() {
         live.close();
         hold.close();
+        limits.memory().close();
         Stage current = stage;
         if (current != null && !stageCommitted) {
             services.platform().runInBackground(() -> dropStage(current.getId()));

@@ -21,27 +21,28 @@ import java.util.function.ToIntFunction;
 
 /** Caches parse trees by text, and plans by text, parameter types and catalog version. Any thread may call it. */
 public final class PlanCache {
-    /** A plan takes about 50 bytes per character of its text, so each cache stays near 50 MB. */
-    private static final long MAX_TOTAL_LENGTH = 1 << 20;
+    /** The size of a plan, and again of a parse tree, for each character of its text. */
+    private static final int BYTES_PER_CHARACTER = 50;
 
     private static final int MAX_CACHED_TEXT_LENGTH = 64 << 10;
     private static final int ENTRY_OVERHEAD_LENGTH = 64;
 
     private final Planner planner;
-    private final Cache<String, List<ParsedStatement>> parseTrees = createCache(String::length);
-    private final Cache<Key, CompiledStatement> plans =
-            createCache(key -> key.text().length());
+    private final Cache<String, List<ParsedStatement>> parseTrees;
+    private final Cache<Key, CompiledStatement> plans;
 
     private record Key(String text, List<SqlType> parameterTypes, long catalogVersion) {}
 
-    public PlanCache(Planner planner, MeterRegistry meters) {
+    public PlanCache(Planner planner, long maxBytes, MeterRegistry meters) {
         this.planner = planner;
+        parseTrees = createCache(maxBytes / 2, String::length);
+        plans = createCache(maxBytes / 2, key -> key.text().length());
         CaffeineCacheMetrics.monitor(meters, plans, "tidemark.gateway.plans");
     }
 
-    private static <K, V> Cache<K, V> createCache(ToIntFunction<K> textLength) {
+    private static <K, V> Cache<K, V> createCache(long maxBytes, ToIntFunction<K> textLength) {
         return Caffeine.newBuilder()
-                .maximumWeight(MAX_TOTAL_LENGTH)
+                .maximumWeight(maxBytes / BYTES_PER_CHARACTER)
                 .<K, V>weigher((key, _) -> textLength.applyAsInt(key) + ENTRY_OVERHEAD_LENGTH)
                 .executor(Runnable::run)
                 .recordStats()

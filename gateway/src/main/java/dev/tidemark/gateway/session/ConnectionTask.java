@@ -25,7 +25,7 @@ public final class ConnectionTask implements Runnable {
 
     @Override
     public void run() {
-        MemoryAccount memory = new MemoryAccount(services.admission().memory());
+        MemoryAccount memory = new MemoryAccount(services.admission());
         MessageReader reader = new MessageReader(connection, memory);
         MessageWriter writer = new MessageWriter(new OutputBuffer(connection));
         SessionActivity activity = null;

@@ -8,29 +8,31 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Encodes the rows of a large result in chunks on other threads, and writes the chunks in order. For the session's thread only. */
 final class ParallelRowWriter {
     private static final int MAX_PENDING_CHUNK_COUNT = 4;
-    private static final int MAX_CHUNK_ROW_COUNT = 4096;
+    /** The heap size of the rows at which a chunk ends. A row of this size is encoded on the thread of the session. */
+    private static final int CHUNK_BYTES = 384 << 10;
 
-    /** The size at which chunks aim, by the width of the rows in the last one. */
-    private static final int CHUNK_BYTES = 128 << 10;
-
+    private final Executor executor;
     private final MessageWriter writer;
     private final Function<MessageWriter, Consumer<Row>> encoderFactory;
     private final Cancellation cancellation;
-    private final Deque<PendingChunk> pendingChunks = new ArrayDeque<>();
+    private final Deque<CompletableFuture<byte[]>> pendingChunks = new ArrayDeque<>();
     private List<Row> rows = new ArrayList<>();
-    private int chunkRowCount = 1;
-
-    private record PendingChunk(int rowCount, CompletableFuture<byte[]> messages) {}
+    private long rowBytes;
 
     /** {@code encoderFactory} returns a function that writes the message of a row. Any thread may call it. */
     ParallelRowWriter(
-            MessageWriter writer, Function<MessageWriter, Consumer<Row>> encoderFactory, Cancellation cancellation) {
+            MessageWriter writer,
+            Function<MessageWriter, Consumer<Row>> encoderFactory,
+            Executor executor,
+            Cancellation cancellation) {
+        this.executor = executor;
         this.writer = writer;
         this.encoderFactory = encoderFactory;
         this.cancellation = cancellation;
@@ -38,8 +40,16 @@ final class ParallelRowWriter {
 
     /** Blocks while the client is far behind. */
     void writeRow(Row row) {
+        long sizeBytes = row.estimateHeapBytes();
+        if (sizeBytes >= CHUNK_BYTES) {
+            finish();
+            encoderFactory.apply(writer).accept(row);
+            writer.getOutput().flushIfFull(cancellation);
+            return;
+        }
         rows.add(row);
-        if (rows.size() >= chunkRowCount) {
+        rowBytes += sizeBytes;
+        if (rowBytes >= CHUNK_BYTES) {
             submitChunk();
         }
     }
@@ -56,20 +66,17 @@ final class ParallelRowWriter {
 
     private void submitChunk() {
         List<Row> chunk = rows;
-        rows = new ArrayList<>(chunkRowCount);
-        pendingChunks.add(new PendingChunk(
-                chunk.size(),
-                CompletableFuture.supplyAsync(
-                        () -> writer.encodeMessages(target -> chunk.forEach(encoderFactory.apply(target))))));
+        rows = new ArrayList<>(chunk.size());
+        rowBytes = 0;
+        pendingChunks.add(CompletableFuture.supplyAsync(
+                () -> writer.encodeMessages(target -> chunk.forEach(encoderFactory.apply(target))), executor));
         if (pendingChunks.size() > MAX_PENDING_CHUNK_COUNT) {
             writeOldestChunk();
         }
     }
 
     private void writeOldestChunk() {
-        PendingChunk chunk = pendingChunks.remove();
-        byte[] messages = cancellation.await(chunk.messages());
-        chunkRowCount = Math.clamp((long) CHUNK_BYTES * chunk.rowCount() / messages.length, 1, MAX_CHUNK_ROW_COUNT);
+        byte[] messages = cancellation.await(pendingChunks.remove());
         writer.getOutput().writeBytes(messages);
         writer.getOutput().flushIfFull(cancellation);
     }

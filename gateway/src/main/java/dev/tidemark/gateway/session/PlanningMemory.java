@@ -1,7 +1,9 @@
 package dev.tidemark.gateway.session;
 
-import dev.tidemark.gateway.admission.CapacityPool;
-import dev.tidemark.gateway.admission.MemoryAccount;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.sql.parser.TextSize;
 import java.util.function.Supplier;
@@ -21,8 +23,8 @@ final class PlanningMemory {
     private static final int PLAN_BYTES_PER_TOKEN = 96;
     private static final int CHARACTERS_PER_TOKEN = 8;
 
-    /** The estimates for one text. {@code peakBlockCount} is 0 if it needs no admission. */
-    record Estimate(int peakBlockCount, long parseTreeBytes, long planBytes) {}
+    /** The estimates for one text. {@code peakBytes} is 0 if it needs no admission. */
+    record Estimate(long peakBytes, long parseTreeBytes, long planBytes) {}
 
     private PlanningMemory() {}
 
@@ -32,22 +34,28 @@ final class PlanningMemory {
         long peakBytes = (long) size.maxStatementTokenCount() * PEAK_BYTES_PER_TOKEN
                 + (long) text.length() * PEAK_BYTES_PER_CHARACTER;
         return new Estimate(
-                isShort ? 0 : Math.toIntExact(Math.ceilDiv(peakBytes, MemoryAccount.BLOCK_BYTES)),
+                isShort ? 0 : peakBytes,
                 (long) size.tokenCount() * PARSE_TREE_BYTES_PER_TOKEN,
                 (long) size.tokenCount() * PLAN_BYTES_PER_TOKEN + text.length());
     }
 
     /** Runs {@code work} on a text once the gateway has the memory for it. */
     static <T extends @Nullable Object> T runAdmitted(SessionResources resources, Estimate estimate, Supplier<T> work) {
-        if (estimate.peakBlockCount() == 0) {
+        if (estimate.peakBytes() == 0) {
             return work.get();
         }
-        CapacityPool pool = resources.admission().planningMemory();
-        pool.acquire(estimate.peakBlockCount(), resources.activity().getCancellation());
-        try {
+        MemoryPool pool = resources.admission().memory();
+        long maxBytes = pool.getCapacityBytes() / 8 * 5;
+        if (estimate.peakBytes() > maxBytes) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "planning the statement needs about %d bytes, but the gateway's limit is %d"
+                            .formatted(estimate.peakBytes(), maxBytes));
+        }
+        try (MemoryContext memory = pool.openContext(
+                resources.activity()::getCancellation, resources.admission().maxWaitMillis())) {
+            memory.acquireBytes(estimate.peakBytes());
             return work.get();
-        } finally {
-            pool.release(estimate.peakBlockCount());
         }
     }
 }

@@ -5,9 +5,11 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.wire.Formats;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.gateway.wire.MessageWriter.Signal;
@@ -22,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,11 +37,15 @@ final class ResultWriter {
     private final MessageWriter writer;
     private final OutputBuffer output;
     private final SessionActivity activity;
+    private final MemoryContext memory;
+    private final Executor encoders;
 
-    ResultWriter(MessageWriter writer, SessionActivity activity) {
-        this.writer = writer;
+    ResultWriter(SessionResources resources) {
+        this.writer = resources.writer();
+        this.memory = resources.memory().getContext();
+        this.encoders = resources.coordinator().getResources().executors().compute();
         this.output = writer.getOutput();
-        this.activity = activity;
+        this.activity = resources.activity();
     }
 
     /** Ends a statement that returns no rows. An empty {@code tag} is that of the empty statement. */
@@ -70,7 +77,7 @@ final class ResultWriter {
             sendDescription(portal);
             sendPage(
                     portal,
-                    new Portal.SuspendedResult(new RowStream(result.rows()), result.rowCount()),
+                    new Portal.SuspendedResult(new RowStream(result.rows(), memory), result.rowCount()),
                     maxRowCount,
                     zone);
         }
@@ -96,7 +103,7 @@ final class ResultWriter {
     }
 
     void sendCopyOut(Portal portal, StatementResult result, ZoneId zone) {
-        try (RowStream rows = new RowStream(result.rows())) {
+        try (RowStream rows = new RowStream(result.rows(), memory)) {
             Action.CopyOut copy = (Action.CopyOut) portal.getPlan().getAction();
             Supplier<CopyWriter> formats = () -> CopyWriter.create(
                     copy.options(),
@@ -149,7 +156,7 @@ final class ResultWriter {
                 (maxRowCount <= 0 || rowCount < maxRowCount) && (row = rows.readRow(beforeFetch)) != null;
                 rowCount++) {
             if (rowCount == MAX_SERIAL_ROW_COUNT && maxRowCount <= 0 && !isSubscription) {
-                parallelWriter = new ParallelRowWriter(writer, encoderFactory, cancellation);
+                parallelWriter = new ParallelRowWriter(writer, encoderFactory, encoders, cancellation);
             }
             if (parallelWriter != null) {
                 parallelWriter.writeRow(row);

@@ -68,7 +68,7 @@ final class StatementExecutor {
         this.reader = reader;
         this.access = access;
         this.preparer = preparer;
-        this.results = new ResultWriter(resources.writer(), resources.activity());
+        this.results = new ResultWriter(resources);
         this.commands = new CommandExecutor(machine, settings, store, preparer, results);
     }
 

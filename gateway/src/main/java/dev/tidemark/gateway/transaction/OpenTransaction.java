@@ -59,7 +59,12 @@ final class OpenTransaction {
             try {
                 UpdateCursor rows = transaction.executeQuery(statement, getCancellation());
                 return retainResult(new StatementResult(
-                        0, ReadAheadCursor.open(rows, resources.admission().largeResults(), getCancellation())));
+                        0,
+                        ReadAheadCursor.open(
+                                rows,
+                                resources.admission().largeResults(),
+                                resources.memory().getContext(),
+                                getCancellation())));
             } finally {
                 if (transaction.getReadTimestamp() != 0) {
                     resources.settings().setReadTimestamp(transaction.getReadTimestamp());

@@ -2,6 +2,8 @@ package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.CapacityPool;
 import java.util.ArrayDeque;
@@ -13,27 +15,35 @@ import org.jspecify.annotations.Nullable;
 final class ReadAheadCursor implements UpdateCursor {
     private static final int MAX_SMALL_ROW_COUNT = 2048;
 
-    /** A batch is bounded in bytes, so this bounds a result with large rows. */
-    private static final int MAX_SMALL_BATCH_COUNT = 32;
+    private static final int MAX_SMALL_BYTES = 2 << 20;
 
     private final Queue<List<Update>> batches;
     private final UpdateCursor rest;
     private final CapacityPool largeResults;
+    private final MemoryContext memory;
 
-    private ReadAheadCursor(Queue<List<Update>> batches, UpdateCursor rest, CapacityPool largeResults) {
+    private ReadAheadCursor(
+            Queue<List<Update>> batches, UpdateCursor rest, CapacityPool largeResults, MemoryContext memory) {
+        this.memory = memory;
         this.batches = batches;
         this.rest = rest;
         this.largeResults = largeResults;
     }
 
     /** Takes ownership of {@code rows}, and returns a cursor over the same rows. */
-    static UpdateCursor open(UpdateCursor rows, CapacityPool largeResults, Cancellation cancellation) {
+    static UpdateCursor open(
+            UpdateCursor rows, CapacityPool largeResults, MemoryContext parentMemory, Cancellation cancellation) {
+        MemoryContext memory = parentMemory.createChild();
         Queue<List<Update>> batches = new ArrayDeque<>(1);
         try {
-            for (int rowCount = 0; rowCount <= MAX_SMALL_ROW_COUNT && batches.size() <= MAX_SMALL_BATCH_COUNT; ) {
+            long sizeBytes = 0;
+            // A result of one wide row is small too, so the size of the first batch does not end the loop.
+            for (int rowCount = 0;
+                    rowCount <= MAX_SMALL_ROW_COUNT && (sizeBytes <= MAX_SMALL_BYTES || batches.size() == 1); ) {
                 List<Update> batch = rows.next();
                 if (batch == null) {
                     rows.close();
+                    memory.close();
                     return UpdateCursor.of(
                             batches.size() == 1
                                     ? batches.remove()
@@ -43,11 +53,15 @@ final class ReadAheadCursor implements UpdateCursor {
                     // A cursor may reuse its list for the next batch.
                     batches.add(List.copyOf(batch));
                     rowCount += batch.size();
+                    long batchBytes = UpdateBatch.estimateHeapBytes(batch);
+                    sizeBytes += batchBytes;
+                    memory.addBytes(batchBytes);
                 }
             }
             largeResults.acquire(1, cancellation);
-            return new ReadAheadCursor(batches, rows, largeResults);
+            return new ReadAheadCursor(batches, rows, largeResults, memory);
         } catch (RuntimeException e) {
+            memory.close();
             rows.close();
             throw e;
         }
@@ -55,11 +69,16 @@ final class ReadAheadCursor implements UpdateCursor {
 
     @Override
     public @Nullable List<Update> next() {
-        return batches.isEmpty() ? rest.next() : batches.remove();
+        if (batches.isEmpty()) {
+            memory.close();
+            return rest.next();
+        }
+        return batches.remove();
     }
 
     @Override
     public void close() {
+        memory.close();
         largeResults.release(1);
         rest.close();
     }

@@ -3,6 +3,8 @@ package dev.tidemark.gateway.view;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.operator.FragmentChanges;
@@ -43,6 +45,7 @@ final class CopyMaintainer implements AutoCloseable {
     private CatchUpPolicy catchUpPolicy = new CatchUpPolicy();
     private long compiledVersion;
     private boolean needsRebuild;
+    private DataflowLimits limits = DataflowLimits.DEFAULT;
 
     CopyMaintainer(
             Coordinator coordinator,
@@ -67,12 +70,20 @@ final class CopyMaintainer implements AutoCloseable {
 
     /** Brings the copy toward the latest timestamp. It reads the progress anew, so it may follow any failure. */
     void advanceCopy() {
+        limits = coordinator.getResources().openLimits(() -> cancellation);
+        try (MemoryContext _ = limits.memory()) {
+            advanceWithinLimits();
+        }
+    }
+
+    private void advanceWithinLimits() {
         long timestamp = coordinator.readLatestTimestamp(cancellation);
         Catalog catalog = coordinator.getCatalog();
         if (!catalog.tables().containsKey(copy.id())) {
             return;
         }
-        ClusterSource source = coordinator.openSource(cancellation).withCatalog(catalog);
+        ClusterSource source =
+                coordinator.openSource(cancellation).withCatalog(catalog).withMemory(limits.memory());
         OptionalLong progress = ViewProgress.readProgress(source, copy.id(), timestamp);
         if (progress.isEmpty() || needsRebuild) {
             holdHistory(timestamp);
@@ -118,7 +129,7 @@ final class CopyMaintainer implements AutoCloseable {
     }
 
     private Environment createEnvironment(DataSource source) {
-        return QueryEnvironments.create(source, StatementContext.EMPTY, cancellation);
+        return QueryEnvironments.create(source, StatementContext.EMPTY, cancellation, limits);
     }
 
     private void commitRows(UpdateCursor additiveRows, OptionalLong progress, long timestamp) {

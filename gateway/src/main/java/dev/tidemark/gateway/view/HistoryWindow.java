@@ -1,10 +1,12 @@
 package dev.tidemark.gateway.view;
 
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
+import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.ClusterSource;
 import java.util.ArrayDeque;
@@ -24,6 +26,8 @@ final class HistoryWindow implements DataSource {
     /** A range with more changes is split. A single transaction with more is streamed from the cluster. */
     private static final int MAX_BUFFERED_UPDATE_COUNT = 50_000;
 
+    private static final int MAX_BUFFERED_BYTES = 24 << 20;
+
     private final DataSource source;
     private final HistoryReader history;
     private final List<ReadSpec> inputs;
@@ -31,6 +35,9 @@ final class HistoryWindow implements DataSource {
     /** The changes by timestamp and table. */
     private final NavigableMap<Long, Map<Integer, List<Update>>> changes = new TreeMap<>();
 
+    private final MemoryContext memory;
+    private int updateCount;
+    private long sizeBytes;
     private boolean buffered;
 
     /** Reads changes with their timestamps. */
@@ -40,7 +47,8 @@ final class HistoryWindow implements DataSource {
     }
 
     /** {@code inputs} has one spec per table, which selects at least the rows that the dataflow depends on. */
-    HistoryWindow(DataSource source, HistoryReader history, List<ReadSpec> inputs) {
+    HistoryWindow(DataSource source, HistoryReader history, List<ReadSpec> inputs, MemoryContext memory) {
+        this.memory = memory;
         this.source = source;
         this.history = history;
         this.inputs = inputs;
@@ -57,7 +65,7 @@ final class HistoryWindow implements DataSource {
             end = Math.max(afterTimestamp + 1, findMedianTimestamp() - 1);
         }
         if (!buffered) {
-            changes.clear();
+            clearChanges();
         }
         Deque<Long> timestamps = new ArrayDeque<>(changes.headMap(end).keySet());
         timestamps.add(end);
@@ -65,38 +73,49 @@ final class HistoryWindow implements DataSource {
     }
 
     private boolean tryLoad(long afterTimestamp, long timestamp) {
-        changes.clear();
+        clearChanges();
         List<ClusterSource.HistoryCursor> cursors = inputs.stream()
                 .map(spec -> history.readHistory(spec, afterTimestamp, timestamp))
                 .toList();
-        int updateCount = 0;
         try {
-            for (int index = 0; index < cursors.size() && updateCount <= MAX_BUFFERED_UPDATE_COUNT; index++) {
-                updateCount += bufferChanges(
-                        inputs.get(index).tableId(), cursors.get(index), MAX_BUFFERED_UPDATE_COUNT - updateCount);
+            for (int index = 0; index < cursors.size(); index++) {
+                bufferChanges(inputs.get(index).tableId(), cursors.get(index));
             }
         } finally {
             cursors.forEach(UpdateCursor::close);
         }
-        buffered = updateCount <= MAX_BUFFERED_UPDATE_COUNT;
+        buffered = !isOverfull();
         return buffered;
     }
 
-    /** Stops after more than {@code maxCount} updates, and returns their number. */
-    private int bufferChanges(int tableId, ClusterSource.HistoryCursor cursor, int maxCount) {
-        int count = 0;
-        for (List<Update> batch; count <= maxCount && (batch = cursor.next()) != null; count += batch.size()) {
+    private void clearChanges() {
+        changes.clear();
+        memory.addBytes(-sizeBytes);
+        sizeBytes = 0;
+        updateCount = 0;
+    }
+
+    private boolean isOverfull() {
+        return updateCount > MAX_BUFFERED_UPDATE_COUNT || sizeBytes > MAX_BUFFERED_BYTES;
+    }
+
+    /** Stops once the buffer is overfull. */
+    private void bufferChanges(int tableId, ClusterSource.HistoryCursor cursor) {
+        for (List<Update> batch; !isOverfull() && (batch = cursor.next()) != null; ) {
+            long batchBytes = UpdateBatch.estimateHeapBytes(batch);
+            updateCount += batch.size();
+            sizeBytes += batchBytes;
+            memory.reserveBytes(batchBytes);
             for (int index = 0; index < batch.size(); index++) {
                 changes.computeIfAbsent(cursor.getTimestamps().get(index), _ -> new HashMap<>(2))
                         .computeIfAbsent(tableId, _ -> new ArrayList<>(2))
                         .add(batch.get(index));
             }
         }
-        return count;
     }
 
     private long findMedianTimestamp() {
-        int remaining = MAX_BUFFERED_UPDATE_COUNT / 2;
+        int remaining = updateCount / 2;
         for (Map.Entry<Long, Map<Integer, List<Update>>> entry : changes.entrySet()) {
             remaining -= entry.getValue().values().stream().mapToInt(List::size).sum();
             if (remaining <= 0) {

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.view;
 import dev.tidemark.commit.change.QueryEnvironment;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.expression.StatementContext;
@@ -11,7 +12,8 @@ import dev.tidemark.sql.expression.StatementContext;
 final class QueryEnvironments {
     private QueryEnvironments() {}
 
-    static Environment create(DataSource source, StatementContext context, Cancellation cancellation) {
+    static Environment create(
+            DataSource source, StatementContext context, Cancellation cancellation, DataflowLimits limits) {
         return new QueryEnvironment(
                 source,
                 context,
@@ -21,6 +23,7 @@ final class QueryEnvironments {
                 },
                 _ -> {
                     throw SqlException.createUnsupported("a sequence in a continuous query");
-                });
+                },
+                limits);
     }
 }

@@ -6,12 +6,15 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.Dataflow;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.DataflowPlan;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.ClusterSource;
 import dev.tidemark.gateway.coordinator.Coordinator;
@@ -49,6 +52,8 @@ public final class Subscription implements UpdateCursor {
     /** The output of one timestamp is consolidated in pieces of this size. */
     private static final int MAX_CONSOLIDATED_UPDATE_COUNT = 1 << 16;
 
+    private static final int MAX_CONSOLIDATED_BYTES = 32 << 20;
+
     /** A join that spends longer than this on one window sends the rest of it at the window's last timestamp. */
     private static final long MAX_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -74,6 +79,7 @@ public final class Subscription implements UpdateCursor {
     private final HistoryWindow window;
     private final Dataflow dataflow;
     private final HistoryHold hold;
+    private final MemoryContext memory;
     private final long endTimestamp;
 
     /** The timestamp that the dataflow has reached, or is reaching while {@link #pending} is open. */
@@ -81,12 +87,19 @@ public final class Subscription implements UpdateCursor {
 
     private @Nullable UpdateCursor pending;
     private boolean discardsPending;
+    private boolean isSnapshotPending;
     private Deque<Long> windowTimestamps = new ArrayDeque<>();
     private long windowNanos;
     private long reportedProgress = Long.MIN_VALUE;
     private boolean progressIsDue = true;
 
-    private Subscription(Coordinator coordinator, Cancellation cancellation, Request request, long startTimestamp) {
+    private Subscription(
+            Coordinator coordinator,
+            Cancellation cancellation,
+            Request request,
+            long startTimestamp,
+            DataflowLimits limits) {
+        this.memory = limits.memory();
         this.coordinator = coordinator;
         this.cancellation = cancellation;
         this.request = request;
@@ -97,15 +110,17 @@ public final class Subscription implements UpdateCursor {
         endTimestamp = Plans.readsTables(plan)
                 ? Objects.requireNonNullElse(request.endTimestamp(), Long.MAX_VALUE)
                 : startTimestamp;
-        ClusterSource source = coordinator.openSource(cancellation).withCatalog(catalog);
-        window = new HistoryWindow(source, source::readHistory, listInputs(plan, request.context()));
-        Environment environment = QueryEnvironments.create(window, request.context(), cancellation);
+        ClusterSource source =
+                coordinator.openSource(cancellation).withCatalog(catalog).withMemory(memory);
+        window = new HistoryWindow(source, source::readHistory, listInputs(plan, request.context()), memory);
+        Environment environment = QueryEnvironments.create(window, request.context(), cancellation, limits);
         if (!request.sendsSnapshot() && compiled.isStateless()) {
             dataflow = compiled.resume(environment, startTimestamp);
         } else {
             dataflow = compiled.start(environment, DataflowPlan.Mode.LIVE);
             pending = dataflow.hydrate(startTimestamp);
             discardsPending = !request.sendsSnapshot();
+            isSnapshotPending = true;
         }
         hold = coordinator.holdHistory(startTimestamp);
     }
@@ -123,7 +138,13 @@ public final class Subscription implements UpdateCursor {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "UP TO timestamp " + request.endTimestamp() + " is before the starting timestamp " + start);
         }
-        return new Subscription(coordinator, cancellation, request, start);
+        DataflowLimits limits = coordinator.getResources().openLimits(() -> cancellation);
+        try {
+            return new Subscription(coordinator, cancellation, request, start, limits);
+        } catch (RuntimeException e) {
+            limits.memory().close();
+            throw e;
+        }
     }
 
     /** Returns, for each table, the read of the rows that any scan of it accepts. */
@@ -156,8 +177,8 @@ public final class Subscription implements UpdateCursor {
             loadNextWindow();
         }
         long startNanos = System.nanoTime();
-        List<Update> output = new ArrayList<>();
-        while (output.size() < Cursors.BATCH_SIZE && (pending != null || !windowTimestamps.isEmpty())) {
+        UpdateBatch output = new UpdateBatch(1);
+        while (!output.isFull() && (pending != null || !windowTimestamps.isEmpty())) {
             if (pending == null) {
                 boolean fallsBehind =
                         !compiled.isLinear() && windowNanos + System.nanoTime() - startNanos > MAX_WINDOW_NANOS;
@@ -199,8 +220,18 @@ public final class Subscription implements UpdateCursor {
     private boolean appendPendingRows(UpdateCursor changes, List<Update> output) {
         List<Update> piece = new ArrayList<>();
         List<Update> batch = List.of();
-        while (piece.size() < MAX_CONSOLIDATED_UPDATE_COUNT && (batch = changes.next()) != null) {
-            piece.addAll(batch);
+        // A snapshot has no retractions to cancel, and a client that stops reading in it should hold little memory.
+        long maxBytes = isSnapshotPending ? UpdateBatch.MAX_BYTES : MAX_CONSOLIDATED_BYTES;
+        try (MemoryContext pieceMemory = memory.createChild()) {
+            long pieceBytes = 0;
+            while (piece.size() < MAX_CONSOLIDATED_UPDATE_COUNT
+                    && pieceBytes < maxBytes
+                    && (batch = changes.next()) != null) {
+                long batchBytes = UpdateBatch.estimateHeapBytes(batch);
+                pieceBytes += batchBytes;
+                pieceMemory.reserveBytes(batchBytes);
+                piece.addAll(batch);
+            }
         }
         SqlError error = batch == null ? findError() : null;
         if (error != null) {
@@ -218,6 +249,7 @@ public final class Subscription implements UpdateCursor {
             changes.close();
             pending = null;
             discardsPending = false;
+            isSnapshotPending = false;
         }
         return true;
     }
@@ -255,5 +287,6 @@ public final class Subscription implements UpdateCursor {
         }
         dataflow.close();
         hold.close();
+        memory.close();
     }
 }

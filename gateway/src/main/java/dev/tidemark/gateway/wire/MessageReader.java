@@ -62,6 +62,7 @@ public final class MessageReader {
     /** Blocks for the next message. {@code interruptCheck} runs before each wait, and throws to end it. */
     public FrontendMessage readMessage(Runnable interruptCheck) {
         memory.releaseBytes(handledMessageBytes);
+        memory.getContext().addBytes(-handledMessageBytes);
         handledMessageBytes = 0;
         while (bytesToSkip > 0) {
             awaitBytes(1, interruptCheck);
@@ -136,6 +137,13 @@ public final class MessageReader {
         }
         if (length > MemoryAccount.BLOCK_BYTES && reservedBytes == 0) {
             memory.reserveBytes(length);
+            try {
+                // Decoding copies the contents.
+                memory.getContext().acquireBytes(length);
+            } catch (SqlException e) {
+                memory.releaseBytes(length);
+                throw e;
+            }
             reservedBytes = length;
         }
     }

@@ -17,6 +17,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
@@ -60,7 +61,8 @@ final class RequestRecorder implements Transport, LeaderCaller {
     };
 
     private final FreightStore store = new FreightStore(PARTITION_COUNT);
-    private final Services services = Services.create(1, Platform.SYSTEM, RequestLimits.DEFAULT, this, this);
+    private final Services services =
+            Services.create(1, Platform.SYSTEM, RequestLimits.DEFAULT, QueryResources.createStandalone(), this, this);
     private final ClusterState initialState = createState();
     private final Sequencer sequencer = createSequencer(SequencerMetrics.register(new SimpleMeterRegistry()));
     private final List<List<byte[]>> requestsByMillisecond = new ArrayList<>();

@@ -12,6 +12,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
 import dev.tidemark.sql.catalog.Catalog;
@@ -55,7 +56,8 @@ final class SimulatedClient {
         this.platform = platform;
         this.history = history;
         random = platform.getRandom();
-        coordinator = new ClusterCoordinator(Services.create(0, platform, limits, cluster, cluster));
+        coordinator = new ClusterCoordinator(
+                Services.create(0, platform, limits, QueryResources.createStandalone(), cluster, cluster));
     }
 
     void executeDdl(String sql) {

@@ -10,6 +10,7 @@ import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.server.OperatorException;
@@ -106,7 +107,8 @@ public final class AdminClient implements AutoCloseable {
     /** Returns a coordinator that runs in this process. Fails if the cluster has no leader. */
     public ClusterCoordinator createCoordinator() {
         getReport();
-        return new ClusterCoordinator(OWN_NODE_ID, transport, leader, new SimpleMeterRegistry());
+        return new ClusterCoordinator(
+                OWN_NODE_ID, QueryResources.createStandalone(), transport, leader, new SimpleMeterRegistry());
     }
 
     public void assignRoles(int nodeId, Set<Topology.Role> roles) {

@@ -29,9 +29,9 @@ final class LogRole implements ControlledLog, AutoCloseable {
     private final ScheduledExecutorService controllerThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller").daemon().factory());
 
-    LogRole(NodeConfig config, DataDirectory directory, Transport transport, MeterRegistry registry)
+    LogRole(NodeConfig config, NodeBudget budget, DataDirectory directory, Transport transport, MeterRegistry registry)
             throws IOException {
-        sequencer = new SequencerService(transport, registry);
+        sequencer = new SequencerService(budget.sequencerBytes(), transport, registry);
         log = RaftLog.open(
                 new LogOptions(
                         directory.getLogDirectory(),

@@ -4,6 +4,8 @@ import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.dataflow.QueryExecutors;
+import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.gateway.Gateway;
 import dev.tidemark.gateway.GatewayOptions;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
@@ -62,7 +64,8 @@ final class Node implements AutoCloseable {
         }
         directory = register(DataDirectory.open(config));
         registry = Metrics.createRegistry();
-        int processorCount = Runtime.getRuntime().availableProcessors();
+        NodeBudget budget = NodeBudget.divideProcess(config.roles());
+        int processorCount = budget.processorCount();
         NettyTransport transport = register(
                 config.createTransport(config.address(), Math.ceilDiv(processorCount, PROCESSORS_PER_EVENT_LOOP)));
         transport.bindTo(registry);
@@ -71,10 +74,15 @@ final class Node implements AutoCloseable {
             return transport;
         });
         controller = new ControllerLink(config, transport);
-        log = config.hasRole(Role.LOG) ? register(new LogRole(config, directory, transport, registry)) : null;
-        worker = config.hasRole(Role.WORKER) ? register(openWorker(transport, processorCount)) : null;
+        log = config.hasRole(Role.LOG) ? register(new LogRole(config, budget, directory, transport, registry)) : null;
+        worker = config.hasRole(Role.WORKER) ? register(openWorker(transport, budget)) : null;
         coordinator = config.hasRole(Role.GATEWAY)
-                ? register(new ClusterCoordinator(config.id(), transport, controller.getLeaderClient(), registry))
+                ? register(new ClusterCoordinator(
+                        config.id(),
+                        QueryResources.create(budget.gatewayBytes(), register(QueryExecutors.start(processorCount))),
+                        transport,
+                        controller.getLeaderClient(),
+                        registry))
                 : null;
         startHeartbeats();
         if (coordinator != null) {
@@ -102,12 +110,9 @@ final class Node implements AutoCloseable {
         LOGGER.info("node {} stopped", config.id());
     }
 
-    private Worker openWorker(Transport transport, int processorCount) throws IOException {
+    private Worker openWorker(Transport transport, NodeBudget budget) throws IOException {
         WorkerOptions options = new WorkerOptions(
-                directory.getWorkerDirectory(),
-                config.id(),
-                Runtime.getRuntime().maxMemory() / 4,
-                processorCount);
+                directory.getWorkerDirectory(), config.id(), budget.workerBytes(), budget.processorCount());
         return Worker.open(options, transport, new RemoteLogFeed(transport, controller::getLogReplicas), registry);
     }
 

@@ -1,0 +1,50 @@
+package dev.tidemark.dataflow.sort;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Updates in a temporary file, which are read back once, in the order of addition. One thread at a time uses it. */
+public final class SpillQueue implements AutoCloseable {
+    private static final int BLOCK_BYTES = 1 << 16;
+
+    private final SpillFile file = new SpillFile();
+    private final Queue<Supplier<byte[]>> blocks = new ArrayDeque<>();
+    private ByteWriter lastBlock = new ByteWriter(0);
+
+    public void add(Update update) {
+        EncodedEntry.write(lastBlock, Bytes.EMPTY.getArray(), 0, update.row().getEncoded(), update.diff());
+        if (lastBlock.getLength() >= BLOCK_BYTES) {
+            blocks.add(file.writeBlock(takeLastBlock()));
+        }
+    }
+
+    /** Removes and returns the oldest updates, or returns null if there are none. */
+    public @Nullable List<Update> pollBatch() {
+        byte[] block = blocks.isEmpty() ? takeLastBlock() : blocks.remove().get();
+        List<Update> batch = new ArrayList<>();
+        EncodedEntry entry = new EncodedEntry();
+        for (int offset = 0; offset < block.length; ) {
+            offset = entry.moveTo(block, offset);
+            batch.add(new Update(entry.copyRow(), entry.getDiff()));
+        }
+        return batch.isEmpty() ? null : batch;
+    }
+
+    private byte[] takeLastBlock() {
+        byte[] block = lastBlock.toByteArray();
+        lastBlock = new ByteWriter(0);
+        return block;
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+}

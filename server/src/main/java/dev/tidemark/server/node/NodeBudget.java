@@ -1,0 +1,45 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.commit.cluster.Topology.Role;
+import java.util.Set;
+
+/**
+ * The division of a node's heap and processors among its roles. The shares leave at least a sixth of the heap to the garbage
+ * collector, the catalog and short-lived objects.
+ *
+ * @param gatewayBytes sessions, plans, statements and their results
+ * @param workerBytes memtables, apply and reads
+ * @param logBytes the entries that a log replica holds in memory
+ * @param sequencerBytes the tail
+ */
+record NodeBudget(long gatewayBytes, long workerBytes, long logBytes, long sequencerBytes, int processorCount) {
+    private static final double GATEWAY_FRACTION = 0.44;
+    private static final double WORKER_FRACTION = 0.19;
+    private static final double LOG_FRACTION = 0.125;
+    private static final double SEQUENCER_FRACTION = 0.0625;
+    private static final double TOTAL_FRACTION = GATEWAY_FRACTION + WORKER_FRACTION + LOG_FRACTION + SEQUENCER_FRACTION;
+
+    /** The roles of a node take over the shares of the absent ones, up to this multiple of their own. */
+    private static final double MAX_SCALE = 1.35;
+
+    /** A longer tail would only hold changes that are older than any request. */
+    private static final long MAX_SEQUENCER_BYTES = 128 << 20;
+
+    static NodeBudget divideProcess(Set<Role> roles) {
+        return divide(Runtime.getRuntime().maxMemory(), Runtime.getRuntime().availableProcessors(), roles);
+    }
+
+    static NodeBudget divide(long heapBytes, int processorCount, Set<Role> roles) {
+        double gateway = roles.contains(Role.GATEWAY) ? GATEWAY_FRACTION : 0;
+        double worker = roles.contains(Role.WORKER) ? WORKER_FRACTION : 0;
+        double log = roles.contains(Role.LOG) ? LOG_FRACTION : 0;
+        double sequencer = roles.contains(Role.LOG) ? SEQUENCER_FRACTION : 0;
+        double scaledBytes = heapBytes * Math.min(MAX_SCALE, TOTAL_FRACTION / (gateway + worker + log + sequencer));
+        return new NodeBudget(
+                (long) (gateway * scaledBytes),
+                (long) (worker * scaledBytes),
+                (long) (log * scaledBytes),
+                Math.min(MAX_SEQUENCER_BYTES, (long) (sequencer * scaledBytes)),
+                processorCount);
+    }
+}
