@@ -27,8 +27,7 @@ public record LogOptions(
         long maxUnwrittenBytes) {
     private static final int DEFAULT_SEGMENT_BYTES = 32 << 20;
     private static final int DEFAULT_SNAPSHOT_INTERVAL_SECONDS = 2;
-    private static final long MIN_DEFAULT_UNWRITTEN_BYTES = 64 << 20;
-    private static final int DEFAULT_HEAP_DIVISOR = 16;
+    private static final long DEFAULT_MEMORY_BYTES = 128 << 20;
 
     public LogOptions {
         initialReplicas = initialReplicas.stream().distinct().toList();
@@ -45,6 +44,16 @@ public record LogOptions(
             List<NodeAddress> initialReplicas,
             List<NodeAddress> seeds,
             @Nullable String knownClusterId) {
+        this(directory, initialReplicas, seeds, knownClusterId, DEFAULT_MEMORY_BYTES);
+    }
+
+    /** Half of {@code memoryBytes} is for unwritten entries, and the rest for cached entries and those in flight. */
+    public LogOptions(
+            Path directory,
+            List<NodeAddress> initialReplicas,
+            List<NodeAddress> seeds,
+            @Nullable String knownClusterId,
+            long memoryBytes) {
         this(
                 directory,
                 initialReplicas,
@@ -52,6 +61,6 @@ public record LogOptions(
                 knownClusterId,
                 DEFAULT_SEGMENT_BYTES,
                 DEFAULT_SNAPSHOT_INTERVAL_SECONDS,
-                Math.max(MIN_DEFAULT_UNWRITTEN_BYTES, Runtime.getRuntime().maxMemory() / DEFAULT_HEAP_DIVISOR));
+                Math.max(DEFAULT_MEMORY_BYTES, memoryBytes) / 2);
     }
 }

@@ -37,7 +37,8 @@ final class LogRole implements ControlledLog, AutoCloseable {
                         directory.getLogDirectory(),
                         config.initialLogReplicas(),
                         config.seeds(),
-                        directory.findLogId()),
+                        directory.findLogId(),
+                        budget.logBytes()),
                 transport,
                 sequencer,
                 registry);
