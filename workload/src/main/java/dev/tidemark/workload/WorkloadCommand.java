@@ -3,6 +3,7 @@ package dev.tidemark.workload;
 import dev.tidemark.workload.benchmark.CompareCommand;
 import dev.tidemark.workload.benchmark.RunMicroCommand;
 import dev.tidemark.workload.client.ErrorClass;
+import dev.tidemark.workload.dispatch.RunDispatchCommand;
 import dev.tidemark.workload.freight.InitFreightCommand;
 import dev.tidemark.workload.freight.RunFreightCommand;
 import dev.tidemark.workload.history.RunHistoryCommand;
@@ -37,6 +38,7 @@ public final class WorkloadCommand {
             name = "run",
             description = "Run a workload and verify its results.",
             subcommands = {
+                RunDispatchCommand.class,
                 RunFreightCommand.class,
                 RunHistoryCommand.class,
                 RunMicroCommand.class,

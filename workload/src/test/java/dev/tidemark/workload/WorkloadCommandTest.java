@@ -3,12 +3,18 @@ package dev.tidemark.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.workload.client.ClusterUrl;
+import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.client.StatementResult;
+import dev.tidemark.workload.dispatch.DispatchOptions;
+import dev.tidemark.workload.dispatch.DispatchRunner;
 import dev.tidemark.workload.freight.FreightReport;
 import dev.tidemark.workload.freight.RunFreightCommand;
 import dev.tidemark.workload.load.Json;
+import dev.tidemark.workload.load.TimingOptions;
+import dev.tidemark.workload.load.Violations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,6 +108,51 @@ class WorkloadCommandTest {
                         "--benchmarks=update_zipf,blind_pipeline,ingest",
                         "--clients=jdbc_literal,pgbench_prepared"))
                 .isZero();
+    }
+
+    @Test
+    void verifiesDispatchShapes() {
+        assertThat(WorkloadCommand.executeCommand(
+                        "run",
+                        "dispatch",
+                        "--url=" + POSTGRES.getUrl(),
+                        "--parcels=10000",
+                        "--sessions=4",
+                        "--input-rate=100",
+                        "--warmup=0",
+                        "--duration=1"))
+                .isZero();
+    }
+
+    @Test
+    void reportsEachBrokenDispatchInvariant() throws Exception {
+        DispatchRunner runner = new DispatchRunner(
+                new Database(ClusterUrl.parse(POSTGRES.getUrl())),
+                CommandLine.populateCommand(new DispatchOptions(), "--parcels=10000"),
+                new TimingOptions(),
+                new Violations());
+        runner.loadTables();
+        executeSql(
+                "UPDATE dispatch_parcels SET weight = 99, volume = 99, declared_value = 99999, door = 1, priority = 1"
+                        + " WHERE id < 2");
+        executeSql("INSERT INTO dispatch_confirmations (sighting_id) VALUES (1), (1)");
+        executeSql("INSERT INTO dispatch_settlements (account_id, cents) VALUES (99, 9001 * 1000)");
+        executeSql("UPDATE dispatch_tasks SET status = 'taken', change_count = 2 WHERE id = 1");
+        executeSql("DELETE FROM dispatch_parcels WHERE zone = 5");
+
+        runner.checkTables();
+
+        assertThat(runner.violations().getCounts())
+                .containsOnlyKeys(
+                        "trailer_weight",
+                        "yard_volume",
+                        "lane_value",
+                        "door",
+                        "priority",
+                        "confirmation",
+                        "task",
+                        "balance",
+                        "view");
     }
 
     @Test

@@ -10,6 +10,8 @@ import dev.tidemark.workload.client.Dialect;
 import dev.tidemark.workload.cluster.ClusterOptions;
 import dev.tidemark.workload.cluster.PostgresCluster;
 import dev.tidemark.workload.cluster.TidemarkCluster;
+import dev.tidemark.workload.dispatch.DispatchOptions;
+import dev.tidemark.workload.dispatch.DispatchRunner;
 import dev.tidemark.workload.freight.FreightReport;
 import dev.tidemark.workload.load.CommonOptions;
 import dev.tidemark.workload.load.Violations;
@@ -48,6 +50,9 @@ public final class CompareCommand implements Callable<Integer> {
     @Mixin
     MicroOptions options = new MicroOptions();
 
+    @Mixin
+    DispatchOptions dispatchOptions = new DispatchOptions();
+
     @Option(
             names = "--parts",
             split = ",",
@@ -66,7 +71,7 @@ public final class CompareCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "COUNT",
             description =
-                    "Session counts to try; each server repeats a microbenchmark with its best (default: ${DEFAULT-VALUE}).")
+                    "Session counts to try; each server repeats a microbenchmark with its best, and dispatch with each (default: ${DEFAULT-VALUE}).")
     List<Integer> sessionCounts = List.of(32, 256, 1024);
 
     @Option(names = "--tidemark-sessions", description = "Sessions of freight on Tidemark (default: ${DEFAULT-VALUE}).")
@@ -84,14 +89,16 @@ public final class CompareCommand implements Callable<Integer> {
     enum Part {
         MICRO,
         SWEEP,
-        RATE
+        RATE,
+        DISPATCH
     }
 
-    private record Server(Dialect dialect, MicroRunner micro, FreightRunner freight) {}
+    private record Server(Dialect dialect, MicroRunner micro, FreightRunner freight, DispatchRunner dispatch) {}
 
     @Override
     public Integer call() throws SQLException, IOException {
         options.validateRanges(sessionCounts);
+        dispatchOptions.validateRanges();
         checkArgument(repeatCount > 0, "--repeats must be positive, but is %s", repeatCount);
         Path postgresDirectory = options.findPostgresDirectory();
         clusterOptions.createDataDirectory();
@@ -109,6 +116,7 @@ public final class CompareCommand implements Callable<Integer> {
                     case MICRO -> compareMicrobenchmarks(servers);
                     case SWEEP -> compareSweeps(servers);
                     case RATE -> compareRates(servers);
+                    case DISPATCH -> compareDispatch(servers);
                 }
             }
         }
@@ -120,7 +128,8 @@ public final class CompareCommand implements Callable<Integer> {
         return new Server(
                 database.getDialect(),
                 new MicroRunner(database, options, violations),
-                new FreightRunner(url, scale, freightSessionCount, options, violations));
+                new FreightRunner(url, scale, freightSessionCount, options, violations),
+                new DispatchRunner(database, dispatchOptions, options.timing, violations));
     }
 
     private void compareMicrobenchmarks(List<Server> servers) throws SQLException, IOException {
@@ -196,6 +205,26 @@ public final class CompareCommand implements Callable<Integer> {
             for (Server server : servers) {
                 row.addValue(server.dialect, server.freight.findHighestRate(common.seed + repeat));
             }
+        }
+    }
+
+    private void compareDispatch(List<Server> servers) throws SQLException, IOException {
+        for (Server server : servers) {
+            server.dispatch.loadTables();
+        }
+        for (DispatchOptions.Mix mix : dispatchOptions.listMixes()) {
+            for (int sessionCount : sessionCounts) {
+                Row row = addRow("%s (%d sessions)".formatted(mix.name(), sessionCount), "per s");
+                for (int repeat = 0; repeat < repeatCount; repeat++) {
+                    for (Server server : servers) {
+                        DispatchRunner.Result result = server.dispatch.runMix(mix, sessionCount, common.seed + repeat);
+                        row.addValue(server.dialect, result.latency().ratePerSecond());
+                    }
+                }
+            }
+        }
+        for (Server server : servers) {
+            server.dispatch.checkTables();
         }
     }
 

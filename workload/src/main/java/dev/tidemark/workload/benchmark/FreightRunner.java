@@ -42,14 +42,14 @@ record FreightRunner(String url, double scale, int sessionCount, MicroOptions op
 
     /** Runs unreported load. A first trial that failed on cold code would bound the whole search from above. */
     void warmUp(long seed) throws SQLException, IOException {
-        runSteadyLoad(seed, INITIAL_RATE_FACTOR, WARM_UP_DURATION_FACTOR * options.durationSeconds);
+        runSteadyLoad(seed, INITIAL_RATE_FACTOR, WARM_UP_DURATION_FACTOR * options.timing.durationSeconds);
     }
 
     /** Returns the highest correction rate, with all other rates in proportion, that meets the p99 limit. */
     double findHighestRate(long seed) throws SQLException, IOException {
         RateSearch search = new RateSearch(INITIAL_RATE_FACTOR);
         for (OptionalDouble factor = search.getNextRate(); factor.isPresent(); factor = search.getNextRate()) {
-            FreightReport report = runSteadyLoad(seed, factor.getAsDouble(), options.durationSeconds);
+            FreightReport report = runSteadyLoad(seed, factor.getAsDouble(), options.timing.durationSeconds);
             double p99Millis = report.getLatency("steady", "correction").p99Millis();
             System.err.printf(
                     Locale.ROOT,
@@ -71,7 +71,7 @@ record FreightRunner(String url, double scale, int sessionCount, MicroOptions op
                 "--scale=" + rateFactor,
                 "--sessions=" + sessionCount,
                 "--sweeps=0",
-                "--warmup=" + options.warmupSeconds,
+                "--warmup=" + options.timing.warmupSeconds,
                 "--duration=" + durationSeconds);
     }
 

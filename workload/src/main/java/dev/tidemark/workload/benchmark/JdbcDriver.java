@@ -1,7 +1,6 @@
 package dev.tidemark.workload.benchmark;
 
 import dev.tidemark.workload.client.Database;
-import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.client.StatementResult;
@@ -54,19 +53,9 @@ record JdbcDriver(Database database, Trial trial, Violations violations) {
                 LatencySummary.summarize(latencies, trial.duration().toMillis() / 1e3));
     }
 
-    /** Sends no request id, so that both servers get the same statements. An unknown outcome ends the trial. */
     private void sendRequest(RetryingClient client, Sql request) throws SQLException {
-        List<StatementResult> results = client.callWithRetries(session -> {
-            try {
-                return session.execute(request);
-            } catch (SQLException e) {
-                boolean mayHaveCommitted = ErrorClass.classifyError(e) == ErrorClass.UNKNOWN_OUTCOME
-                        || trial.benchmark() == Microbenchmark.SPLIT_PIPELINE;
-                throw mayHaveCommitted
-                        ? new SQLException("cannot retry after " + ErrorClass.describeError(e), "XX000", e)
-                        : e;
-            }
-        });
+        List<StatementResult> results =
+                client.sendWithoutRequestId(request, trial.benchmark() != Microbenchmark.SPLIT_PIPELINE);
         for (StatementResult result : results) {
             violations.checkEquals(
                     "row_count", trial.benchmark(), trial.benchmark().rowsPerStatement, result.rowCount());

@@ -3,12 +3,12 @@ package dev.tidemark.workload.benchmark;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.tidemark.workload.cluster.PostgresCluster;
+import dev.tidemark.workload.load.TimingOptions;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that {@code run micro} and {@code compare} share. */
@@ -30,17 +30,8 @@ final class MicroOptions {
     @Option(names = "--rows", description = "Rows of the table that is updated and read (default: ${DEFAULT-VALUE}).")
     int rowCount = 10_000_000;
 
-    @Option(
-            names = "--duration",
-            paramLabel = "SECONDS",
-            description = "Measured time of each run (default: ${DEFAULT-VALUE}).")
-    int durationSeconds = 10;
-
-    @Option(
-            names = "--warmup",
-            paramLabel = "SECONDS",
-            description = "Unmeasured time before it (default: ${DEFAULT-VALUE}).")
-    int warmupSeconds = 3;
+    @Mixin
+    TimingOptions timing = new TimingOptions();
 
     @Option(
             names = "--postgres-bin",
@@ -51,10 +42,7 @@ final class MicroOptions {
 
     void validateRanges(List<Integer> sessionCounts) {
         checkArgument(rowCount >= 1000, "--rows must be at least 1000, but is %s", rowCount);
-        checkArgument(
-                durationSeconds > 0 && warmupSeconds >= 0,
-                "--duration must be positive, and --warmup must not be negative");
-        checkArgument(Collections.min(sessionCounts) > 0, "--sessions must be positive, but is %s", sessionCounts);
+        timing.validateRanges(sessionCounts);
     }
 
     Path findPostgresDirectory() {
@@ -64,13 +52,6 @@ final class MicroOptions {
     }
 
     Trial createTrial(Microbenchmark benchmark, ClientKind client, int sessionCount, long seed) {
-        return new Trial(
-                benchmark,
-                client,
-                sessionCount,
-                rowCount,
-                Duration.ofSeconds(warmupSeconds),
-                Duration.ofSeconds(durationSeconds),
-                seed);
+        return new Trial(benchmark, client, sessionCount, rowCount, timing.getWarmup(), timing.getDuration(), seed);
     }
 }

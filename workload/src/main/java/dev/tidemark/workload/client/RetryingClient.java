@@ -57,6 +57,19 @@ public final class RetryingClient implements AutoCloseable {
         return callWithRetries(current -> current.execute(query).getLast());
     }
 
+    /** Sends the same text to either server. It retries only a single transaction that is known to have failed. */
+    public List<StatementResult> sendWithoutRequestId(Sql request, boolean isOneTransaction) throws SQLException {
+        return callWithRetries(current -> {
+            try {
+                return current.execute(request);
+            } catch (SQLException e) {
+                throw isOneTransaction && ErrorClass.classifyError(e) != ErrorClass.UNKNOWN_OUTCOME
+                        ? e
+                        : new SQLException("cannot retry after " + ErrorClass.describeError(e), "XX000", e);
+            }
+        });
+    }
+
     /** Connects now instead of on first use. */
     public void connectToAnyHost() throws SQLException {
         session.connectToAnyHost();
