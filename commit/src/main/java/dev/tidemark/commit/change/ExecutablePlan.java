@@ -11,6 +11,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A statement plan compiled against one catalog. It is immutable, so sessions share it through a cache. */
@@ -21,6 +22,7 @@ public final class ExecutablePlan {
     private final DataflowPlan dataflow;
     private final @Nullable TableDefinition targetTable;
     private final boolean readsTables;
+    private final Set<String> settingNames;
     private final int resultTypeHash;
     private final boolean inPlace;
     private volatile @Nullable Bytes encoded;
@@ -31,6 +33,7 @@ public final class ExecutablePlan {
         dataflow = DataflowPlan.compile(plan.source(), catalog);
         targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
         readsTables = Plans.readsTables(plan.source());
+        settingNames = Plans.collectSettings(plan.source());
         resultTypeHash = hashTypes(listResultTypes(plan));
         inPlace = InPlacePlan.isInPlace(plan);
     }
@@ -60,6 +63,11 @@ public final class ExecutablePlan {
     /** Returns false if the result is the same at every timestamp. */
     public boolean readsTables() {
         return readsTables;
+    }
+
+    /** Returns the settings that evaluation reads from the statement context. */
+    public Set<String> getSettingNames() {
+        return settingNames;
     }
 
     /** Returns whether {@link InPlacePlan} can evaluate the statement. */

@@ -8,6 +8,7 @@ import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.RetiredNames;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -145,8 +146,11 @@ public record ClusterState(
         }
 
         ClusterState build(long timestamp) {
+            // A change of the catalog is the last transaction of its entry.
+            Catalog recorded =
+                    catalog == catalog() ? catalog : RetiredNames.recordChange(catalog(), catalog, timestamp, since);
             return new ClusterState(
-                    timestamp, catalog, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
+                    timestamp, recorded, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
         }
     }
 

@@ -134,7 +134,7 @@ record OrderInterval(
             boolean contiguous = key.nullsFirst() == key.descending()
                     || (key.descending()
                             ? bound.get(key.column()) != null
-                            : table.columns().get(key.column()).notNull());
+                            : table.columns().get(key.column()).isNeverNull());
             if (key.column() != indexColumns.get(count)
                     || key.descending() != keys.getFirst().descending()
                     || !contiguous) {

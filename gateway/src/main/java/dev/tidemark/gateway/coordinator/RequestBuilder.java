@@ -58,7 +58,10 @@ final class RequestBuilder {
             statements.add(new StatementRequest(
                     plan == null
                             ? null
-                            : new Program(plan.getDigest(), statement.getContext(), statement.copySequenceValues())
+                            : new Program(
+                                            plan.getDigest(),
+                                            statement.getContext().retainSettings(plan.getSettingNames()),
+                                            statement.copySequenceValues())
                                     .encode(),
                     effect == null ? null : EncodedEffect.encode(effect),
                     selections == null ? null : selections.get(statements.size())));

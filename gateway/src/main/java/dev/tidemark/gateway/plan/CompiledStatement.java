@@ -52,6 +52,17 @@ public record CompiledStatement(
         };
     }
 
+    /** Returns whether the plan may be stale without the coordinator noticing, which checks the catalog only when it accesses a table. */
+    public boolean needsCatalogCheck() {
+        return planned.dependsOnCatalog()
+                && switch (getKind()) {
+                    case QUERY ->
+                        executables.isEmpty() || !executables.getFirst().readsTables();
+                    case SUBSCRIBE -> true;
+                    case BLIND_WRITE, READ_DEPENDENT_WRITE, DDL, SESSION -> false;
+                };
+    }
+
     public Action getAction() {
         return planned.action();
     }

@@ -16,7 +16,6 @@ import dev.tidemark.sql.syntax.StatementKind;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.cache.CaffeineCacheMetrics;
 import java.util.List;
-import java.util.Set;
 import java.util.function.ToIntFunction;
 
 /** Caches parse trees by text, and plans by text, parameter types and catalog version. Any thread may call it. */
@@ -102,7 +101,7 @@ public final class PlanCache {
                     .map(name -> new ResultColumn(name, SqlType.TEXT))
                     .toList();
         }
-        return new PlannedStatement(new Action.Session(command), declaredTypes, columns, Set.of());
+        return new PlannedStatement(new Action.Session(command), declaredTypes, columns);
     }
 
     /** DDL is rarely repeated and may hold a password. */

@@ -69,6 +69,7 @@ final class CommandExecutor {
                 store.addStatement(
                         prepare.name(), preparer.prepareStatement(prepare.statement(), prepare.parameterTypes()));
             case SessionCommand.Deallocate deallocate -> deallocateStatement(deallocate.name());
+            case SessionCommand.CheckRelations check -> preparer.checkRelations(check);
             case SessionCommand.Close close -> closePortal(close.name());
             case SessionCommand.Discard(boolean all) when all -> discardAll();
             case SessionCommand.Discard _, SessionCommand.NoOperation _ -> {}

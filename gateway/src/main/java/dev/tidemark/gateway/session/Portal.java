@@ -80,6 +80,11 @@ final class Portal {
 
     /** Returns the plan of one part for the catalog that the coordinator runs with. */
     ExecutablePlan getExecutable(Catalog catalog, int partIndex) {
+        return updatePlan(catalog).executables().get(partIndex);
+    }
+
+    /** Plans the statement again if {@code catalog} has another version, and returns the plan. */
+    CompiledStatement updatePlan(Catalog catalog) {
         if (compiled.catalogVersion() != catalog.version()) {
             CompiledStatement replanned = checkFormats(statement.getPlan(catalog));
             if (compiled.getAction() instanceof Action.CopyIn copy
@@ -95,7 +100,7 @@ final class Portal {
             }
             compiled = replanned;
         }
-        return compiled.executables().get(partIndex);
+        return compiled;
     }
 
     private CompiledStatement checkFormats(CompiledStatement plan) {

@@ -1,12 +1,14 @@
 package dev.tidemark.gateway.session;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.plan.PlanCache;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.parser.LiteralNormalizer;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
@@ -90,15 +92,32 @@ final class PreparedStatement {
         if (compiled.catalogVersion() == catalog.version() || compiled.getKind() == StatementKind.SESSION) {
             return compiled;
         }
-        // The literals were converted to the types of the old catalog, so the new plan reads them from the text.
         CompiledStatement replanned = literalValues != null
-                ? planCache.getPlan(text, List.of(), catalog)
+                ? replanNormalized(catalog)
                 : planCache.getPlan(compiled.parsed(), parameterTypes, catalog);
         if (pinnedColumns != null && !pinnedColumns.equals(replanned.planned().columns())) {
             throw MessageWriter.RESULT_TYPE_CHANGED.toException();
         }
         compiled = replanned;
         return replanned;
+    }
+
+    /** Keeps the converted literals while their types stay the same, and otherwise reads them from the text from then on. */
+    private CompiledStatement replanNormalized(Catalog catalog) {
+        List<SqlType> literalTypes = compiled.planned().parameterTypes();
+        if (!literalTypes.isEmpty()
+                && LiteralNormalizer.normalize(text) instanceof LiteralNormalizer.Normalized normalized) {
+            try {
+                CompiledStatement replanned =
+                        planCache.getPlan(normalized.text(), normalized.parameterTypes(), catalog);
+                if (replanned.planned().parameterTypes().equals(literalTypes)) {
+                    return replanned;
+                }
+            } catch (SqlException _) {
+                // Planning the original text gives the error with the right position.
+            }
+        }
+        return planCache.getPlan(text, List.of(), catalog);
     }
 
     /** Returns the result columns, and makes any later plan with other columns an error. */

@@ -134,7 +134,7 @@ final class QueryProtocol {
                 parameters,
                 SessionActivity.getNowMicros(),
                 ThreadLocalRandom.current().nextLong(),
-                resources.settings().listValues());
+                resources.settings().captureValues());
         Evaluator[] arguments =
                 ExpressionCompiler.compileAll(planner.bindArguments(execute, named.getParameterTypes()));
         Row values = Row.of(ExpressionCompiler.evaluateAll(arguments, Row.EMPTY, context));

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.session;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -18,6 +19,7 @@ import dev.tidemark.gateway.transaction.TransactionMachine;
 import dev.tidemark.gateway.view.Subscription;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.copy.CopyReader;
 import dev.tidemark.sql.expression.Evaluator;
@@ -96,7 +98,11 @@ final class StatementExecutor {
     }
 
     private void startPortal(Portal portal, int maxRowCount, Position position) {
-        CompiledStatement compiled = portal.getPlan();
+        CompiledStatement compiled = portal.getPlan().needsCatalogCheck()
+                ? portal.updatePlan(resources
+                        .coordinator()
+                        .refreshCatalog(resources.activity().getCancellation()))
+                : portal.getPlan();
         portal.start();
         machine.beginStatement(compiled.localQuery() != null ? StatementKind.SESSION : compiled.getKind());
         access.checkStatement(compiled, settings.getValues().readOnly());
@@ -111,10 +117,7 @@ final class StatementExecutor {
             machine.answerQueue();
         }
         StatementContext context = new StatementContext(
-                portal.getParameters(),
-                startMicros,
-                ThreadLocalRandom.current().nextLong(),
-                settings.selectValues(compiled.planned().settingNames()));
+                portal.getParameters(), startMicros, ThreadLocalRandom.current().nextLong(), settings.captureValues());
         ZoneId zone = getZone();
         ResultReceiver sender = (result, _) -> results.sendResult(portal, result, maxRowCount, zone);
         switch (compiled.getAction()) {
@@ -133,7 +136,7 @@ final class StatementExecutor {
             case Action.Explain explain -> executeExplain(portal, explain, context, maxRowCount, position);
             case Action.Ddl ddl -> executeDdl(portal, ddl, context, position);
             case Action.Subscribe subscribe ->
-                results.sendResult(portal, openSubscription(subscribe, context), maxRowCount, zone);
+                results.sendResult(portal, openSubscription(compiled, subscribe, context), maxRowCount, zone);
             case Action.Session session -> throw new IllegalStateException("handled above: " + session);
         }
     }
@@ -155,12 +158,26 @@ final class StatementExecutor {
             Position position,
             ResultReceiver receiver) {
         boolean last = position == Position.LAST_IN_QUERY || (position == Position.EXTENDED && reader.isSyncNext());
+        Long asOfTimestamp = evaluateTimestamp(asOf, context);
+        Statement statement = createStatement(portal, 0, context, null);
         machine.submitQuery(
-                createStatement(portal, 0, context, null),
-                evaluateTimestamp(asOf, context),
+                asOfTimestamp == null ? statement : requireNamesUnchanged(statement, portal, asOfTimestamp),
+                asOfTimestamp,
                 last,
                 portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes(),
                 receiver);
+    }
+
+    private static Statement requireNamesUnchanged(Statement statement, Portal portal, long timestamp) {
+        return new Statement(
+                catalog -> {
+                    ExecutablePlan plan = statement.planner().apply(catalog);
+                    RetiredNames.checkUnchangedSince(
+                            catalog, portal.getPlan().planned().namedColumns(), timestamp);
+                    return plan;
+                },
+                statement.context(),
+                statement.input());
     }
 
     private void submitWrite(Portal portal, StatementContext context, ResultReceiver receiver) {
@@ -207,10 +224,13 @@ final class StatementExecutor {
         }
     }
 
-    private StatementResult openSubscription(Action.Subscribe subscribe, StatementContext context) {
+    private StatementResult openSubscription(
+            CompiledStatement compiled, Action.Subscribe subscribe, StatementContext context) {
         machine.demandResults("SUBSCRIBE");
         Subscription.Request request = new Subscription.Request(
                 subscribe.plan(),
+                subscribe.catalog(),
+                compiled.planned().namedColumns(),
                 context,
                 subscribe.snapshot(),
                 subscribe.progress(),

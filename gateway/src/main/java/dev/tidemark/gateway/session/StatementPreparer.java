@@ -10,6 +10,7 @@ import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.transaction.TransactionMachine;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.ddl.RelationChecks;
 import dev.tidemark.sql.parser.LiteralNormalizer;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
@@ -179,6 +180,11 @@ final class StatementPreparer {
             }
         }
         return Row.of(values);
+    }
+
+    void checkRelations(SessionCommand.CheckRelations command) {
+        RelationChecks.checkRelations(
+                resources.coordinator().refreshCatalog(resources.activity().getCancellation()), command);
     }
 
     /** A failed transaction accepts only the statements that end it. */

@@ -2,12 +2,9 @@ package dev.tidemark.gateway.settings;
 
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Row;
-import dev.tidemark.sql.expression.Intrinsics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -76,49 +73,27 @@ public final class SessionSettings {
 
     /** Returns the value of a setting, or throws 42704. */
     public String getValue(String key) {
-        String value = findValue(key);
+        String value = captureValues().get(key);
         if (value == null) {
             throw Setting.createUnrecognized(key);
         }
         return value;
     }
 
-    /** Returns the values of those of {@code keys} that exist, sorted by name. */
-    public Map<String, String> selectValues(Set<String> keys) {
-        if (keys.isEmpty()) {
-            return Map.of();
-        }
-        if (keys.contains(Intrinsics.ALL_SETTINGS)) {
-            return listValues();
-        }
-        Map<String, String> values = new TreeMap<>();
-        keys.forEach(key -> values.compute(key, (_, _) -> findValue(key)));
-        return values;
-    }
-
-    public Map<String, String> listValues() {
-        Map<String, String> values = new TreeMap<>(getValues().assigned());
-        for (Setting setting : Setting.values()) {
-            values.put(setting.getKey(), getValue(setting.getKey()));
-        }
-        return values;
+    /** Returns all current values. Later assignments do not change the result. */
+    public Map<String, String> captureValues() {
+        return new CapturedSettings(
+                getValues(),
+                findRequestId() instanceof RequestId requestId ? requestId.getText() : "",
+                commitTimestamp,
+                readTimestamp);
     }
 
     /** Returns the name and value of every setting. */
     public List<Row> listRows() {
-        return listValues().entrySet().stream()
+        return captureValues().entrySet().stream()
                 .map(entry -> Row.of(entry.getKey(), entry.getValue()))
                 .toList();
-    }
-
-    private @Nullable String findValue(String key) {
-        return switch (Setting.findSetting(key)) {
-            case null -> getValues().assigned().get(key);
-            case REQUEST_ID -> findRequestId() instanceof RequestId requestId ? requestId.getText() : "";
-            case COMMIT_TIMESTAMP -> commitTimestamp == 0 ? "" : Long.toString(commitTimestamp);
-            case READ_TIMESTAMP -> readTimestamp == 0 ? "" : Long.toString(readTimestamp);
-            case Setting setting -> getValues().getValue(setting);
-        };
     }
 
     public boolean hasLocalValues() {

@@ -72,6 +72,11 @@ final class HistoryWindow implements DataSource {
         return timestamps;
     }
 
+    /** Returns whether an input changed in the loaded range. */
+    boolean hasChanges() {
+        return !buffered || !changes.isEmpty();
+    }
+
     private boolean tryLoad(long afterTimestamp, long timestamp) {
         clearChanges();
         List<ClusterSource.HistoryCursor> cursors = inputs.stream()

@@ -20,11 +20,13 @@ import dev.tidemark.gateway.coordinator.ClusterSource;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.coordinator.HistoryHold;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.PlanDependencies;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -60,11 +63,15 @@ public final class Subscription implements UpdateCursor {
     /**
      * What a client subscribes to.
      *
+     * @param catalog the catalog that {@code plan} is bound to
+     * @param namedColumns the positions of the columns that the query names, by table or view
      * @param startTimestamp null for the latest
      * @param endTimestamp the last timestamp to send, or null to continue until cancelled
      */
     public record Request(
             Plan plan,
+            Catalog catalog,
+            Map<Integer, Set<Integer>> namedColumns,
             StatementContext context,
             boolean sendsSnapshot,
             boolean sendsProgress,
@@ -75,6 +82,7 @@ public final class Subscription implements UpdateCursor {
     private final Cancellation cancellation;
     private final Request request;
     private final Plan plan;
+    private final PlanDependencies dependencies;
     private final DataflowPlan compiled;
     private final HistoryWindow window;
     private final Dataflow dataflow;
@@ -103,7 +111,10 @@ public final class Subscription implements UpdateCursor {
         this.coordinator = coordinator;
         this.cancellation = cancellation;
         this.request = request;
-        Catalog catalog = coordinator.getCatalog();
+        Catalog catalog = request.catalog();
+        dependencies = new PlanDependencies(request.namedColumns(), catalog);
+        dependencies.checkUnchanged(coordinator.getCatalog());
+        RetiredNames.checkUnchangedSince(catalog, request.namedColumns(), startTimestamp);
         plan = Optimizer.replan(request.plan(), catalog);
         compiled = DataflowPlan.compile(plan, catalog);
         frontier = startTimestamp;
@@ -200,20 +211,14 @@ public final class Subscription implements UpdateCursor {
     private void loadNextWindow() {
         hold.moveTo(frontier);
         long latest = coordinator.readLatestTimestamp(cancellation);
-        requireRelationsExist(coordinator.getCatalog());
+        dependencies.checkUnchanged(coordinator.getCatalog());
         windowTimestamps =
                 window.loadRange(frontier, Math.min(endTimestamp, Math.max(latest, frontier + POLL_INTERVAL_MICROS)));
+        // Changes after the check above may follow DDL that it did not see.
+        if (window.hasChanges() && windowTimestamps.getLast() > latest) {
+            dependencies.checkUnchanged(coordinator.refreshCatalog(cancellation));
+        }
         windowNanos = 0;
-    }
-
-    private void requireRelationsExist(Catalog catalog) {
-        Plans.visitNodes(plan, node -> {
-            if (node instanceof Plan.ViewScan scan) {
-                catalog.getFragment(scan.fragmentId());
-            } else if (node instanceof Plan.Scan scan) {
-                catalog.getTable(scan.tableId());
-            }
-        });
     }
 
     /** Adds a piece of the changes at the frontier. Returns false if an error follows, which the next call then throws. */

@@ -12,11 +12,17 @@ import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.logical.Decorrelator;
 import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** The state that all parts of one statement share while it is bound. One thread uses it. */
 public final class BindContext {
@@ -27,14 +33,22 @@ public final class BindContext {
     private final Functions functions;
     private final List<SqlType> parameterTypes;
     private final Set<Integer> dependencyIds = new TreeSet<>();
+    private final List<Relation.Scan> namedScans = new ArrayList<>();
+    private final BitSet referencedColumnIds = new BitSet();
     private int nextCallSite;
+    private boolean readsObjectNames;
 
     /** The elements of {@code parameterTypes} that are unknown are inferred from their uses. */
     public BindContext(Catalog catalog, SystemCatalog systemCatalog, List<SqlType> parameterTypes) {
         this.catalog = catalog;
         this.systemCatalog = systemCatalog;
         this.parameterTypes = new ArrayList<>(parameterTypes);
-        this.functions = new Functions(catalog, this::assignParameterType);
+        this.functions = new Functions(
+                () -> {
+                    readsObjectNames = true;
+                    return catalog;
+                },
+                this::assignParameterType);
     }
 
     public Catalog getCatalog() {
@@ -55,6 +69,37 @@ public final class BindContext {
     /** Returns the ids of the tables and views that the statement has named so far. */
     public Set<Integer> getDependencyIds() {
         return dependencyIds;
+    }
+
+    /** Returns the positions of the table columns that the statement has named so far, for each of {@link #getDependencyIds}. */
+    public Map<Integer, Set<Integer>> getNamedColumns() {
+        Map<Integer, Set<Integer>> positionsByRelation = new TreeMap<>();
+        dependencyIds.forEach(id -> positionsByRelation.put(id, new TreeSet<>()));
+        for (Relation.Scan scan : namedScans) {
+            IntStream.range(0, scan.columns().size())
+                    .filter(position ->
+                            referencedColumnIds.get(scan.columns().get(position).index()))
+                    .forEach(Objects.requireNonNull(
+                            positionsByRelation.get(scan.table().id()))::add);
+        }
+        return positionsByRelation;
+    }
+
+    /** Records that a FROM clause names the table of {@code scan}. */
+    void noteScan(Relation.Scan scan) {
+        dependencyIds.add(scan.table().id());
+        namedScans.add(scan);
+    }
+
+    /** Records that a name or a star stands for {@code column}, and returns it. */
+    Expression.Column noteReference(Expression.Column column) {
+        referencedColumnIds.set(column.index());
+        return column;
+    }
+
+    /** Returns whether the statement has resolved a name in the catalog so far, even if its plan reads no table. */
+    public boolean dependsOnCatalog() {
+        return !dependencyIds.isEmpty() || readsObjectNames;
     }
 
     /** Numbers the volatile calls of a view apart from those of other views and of the statements that read it. */

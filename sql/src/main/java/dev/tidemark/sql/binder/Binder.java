@@ -9,6 +9,8 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.CastContext;
+import dev.tidemark.sql.function.Casts;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.syntax.DataStatement;
@@ -109,7 +111,13 @@ public final class Binder {
             Expression value = new ExpressionBinder(
                             context, Scope.EMPTY, Clause.createScalarClause("DEFAULT expressions"))
                     .bind(node);
-            return Expressions.foldConstants(context.castForColumn(value, column));
+            Expression converted =
+                    context.castForColumn(value, column.withType(column.type().withoutModifiers()));
+            // A literal takes the type of the column; another value keeps its own until it is assigned.
+            boolean keepsType = !value.type().equals(SqlType.UNKNOWN)
+                    && Casts.isAllowed(value.type(), column.type(), CastContext.ASSIGNMENT);
+            return Casts.createStoredAssignment(
+                    Expressions.foldConstants(keepsType ? value : converted), column.type());
         } catch (SqlException e) {
             throw e.getState() == SqlState.UNDEFINED_COLUMN
                     ? SqlException.createUnsupported("a column reference in a DEFAULT expression")

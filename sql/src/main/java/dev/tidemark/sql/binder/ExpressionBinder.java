@@ -59,7 +59,7 @@ final class ExpressionBinder {
                 scope.getMacroArguments() instanceof List<Expression> arguments
                         ? arguments.get(parameter.index())
                         : context.createParameter(parameter.index());
-            case ExpressionNode.ColumnReference reference -> scope.resolveColumn(reference);
+            case ExpressionNode.ColumnReference reference -> context.noteReference(scope.resolveColumn(reference));
             case ExpressionNode.Connective connective -> {
                 List<Expression> operands = connective.operands().stream()
                         .map(operand -> bindCondition(operand, connective.isConjunction() ? "AND" : "OR"))

@@ -103,8 +103,8 @@ final class FromBinder {
                     createFields(name.name(), view.columnNames(), projection.columns()));
         }
         TableDefinition table = RelationNames.getTable(context.getCatalog(), name);
-        context.getDependencyIds().add(table.id());
         Relation.Scan scan = planning.createScan(table);
+        context.noteScan(scan);
         return new Source(scan, Scope.createFields(name.name(), table, scan.columns()));
     }
 

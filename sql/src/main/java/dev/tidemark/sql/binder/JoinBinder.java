@@ -116,7 +116,7 @@ final class JoinBinder {
                 .toList();
     }
 
-    private static Column findColumn(FromBinder.Source source, String name, String side) {
+    private Column findColumn(FromBinder.Source source, String name, String side) {
         List<Scope.Field> matches = source.fields().stream()
                 .filter(field -> !field.qualifiedOnly() && field.name().equals(name))
                 .toList();
@@ -130,6 +130,6 @@ final class JoinBinder {
                     SqlState.AMBIGUOUS_COLUMN,
                     "common column name \"" + name + "\" appears more than once in " + side + " table");
         }
-        return matches.getFirst().column();
+        return context.noteReference(matches.getFirst().column());
     }
 }

@@ -26,6 +26,7 @@ record SelectList(List<String> names, List<Expression> outputs) {
                 }
                 case QueryNode.AllColumns all ->
                     binder.getScope().expandStar(all.relationName()).forEach(field -> {
+                        binder.getContext().noteReference(field.column());
                         names.add(field.name());
                         outputs.add(field.column());
                     });

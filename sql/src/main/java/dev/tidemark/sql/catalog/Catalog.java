@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * All definitions at one point of the log.
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param version increases by 1 with every change
  * @param nextId the id of the next object
  * @param settings cluster-wide defaults of session settings
+ * @param retiredNames when each name last lost its meaning, within the history retention. It is derived as the log is applied.
  */
 public record Catalog(
         long version,
@@ -18,7 +20,8 @@ public record Catalog(
         Map<Integer, TableDefinition> tables,
         Map<Integer, ViewDefinition> views,
         Map<String, UserDefinition> users,
-        Map<String, String> settings) {
+        Map<String, String> settings,
+        Map<RetiredNames.Name, Long> retiredNames) {
     public static final Catalog INITIAL = new Catalog(
             0,
             SystemTables.FIRST_USER_ID,
@@ -30,6 +33,25 @@ public record Catalog(
             Map.of(),
             Map.of(),
             Map.of());
+
+    /** A catalog that was stored before names were tracked has no {@code retiredNames}. */
+    public Catalog {
+        retiredNames = Objects.requireNonNullElse(retiredNames, Map.of());
+    }
+
+    public Catalog(
+            long version,
+            int nextId,
+            Map<Integer, TableDefinition> tables,
+            Map<Integer, ViewDefinition> views,
+            Map<String, UserDefinition> users,
+            Map<String, String> settings) {
+        this(version, nextId, tables, views, users, settings, Map.of());
+    }
+
+    public Catalog withRetiredNames(Map<RetiredNames.Name, Long> names) {
+        return new Catalog(version, nextId, tables, views, users, settings, names);
+    }
 
     public TableDefinition getTable(int tableId) {
         TableDefinition table = tables.get(tableId);

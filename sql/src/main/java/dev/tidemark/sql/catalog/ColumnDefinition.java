@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param hidden whether no statement can name the column: it is the row id of a table without a primary key, or was dropped
  * @param generatedAlways whether an identity column refuses explicit values
  * @param numbering how an identity column maps its sequence to values; null stands for {@link Numbering#DEFAULT}
+ * @param wasNullable whether the column had no NOT NULL constraint at some earlier timestamp
+ * @param serial whether the sequence is a default, which can be replaced, instead of an identity
  */
 public record ColumnDefinition(
         String name,
@@ -23,34 +25,46 @@ public record ColumnDefinition(
         @Nullable Integer sequenceId,
         boolean hidden,
         boolean generatedAlways,
-        @Nullable Numbering numbering) {
+        @Nullable Numbering numbering,
+        boolean wasNullable,
+        boolean serial) {
     /** The sequence's value 1 becomes {@code firstValue}, which differs from {@code start} only after RESTART WITH. */
     public record Numbering(long start, long firstValue, long increment) {
         public static final Numbering DEFAULT = new Numbering(1, 1, 1);
     }
 
     public static ColumnDefinition of(String name, SqlType type) {
-        return new ColumnDefinition(name, type, false, null, null, null, false, false, null);
+        return new ColumnDefinition(name, type, false, null, null, null, false, false, null, false, false);
     }
 
     public static ColumnDefinition createHidden(String name, SqlType type) {
-        return new ColumnDefinition(name, type, false, null, null, null, true, false, null);
+        return new ColumnDefinition(name, type, false, null, null, null, true, false, null, false, false);
     }
 
     public Numbering getNumbering() {
         return Objects.requireNonNullElse(numbering, Numbering.DEFAULT);
     }
 
+    /** Returns whether no row has NULL here at any timestamp. Only this lets a plan rely on the constraint, because it may read the past. */
+    public boolean isNeverNull() {
+        return notNull && !wasNullable;
+    }
+
     public ColumnDefinition withName(String newName) {
-        return withDeclaration(newName, type, notNull);
+        return withDeclaration(newName, type, notNull, wasNullable);
     }
 
     public ColumnDefinition withType(SqlType newType) {
-        return withDeclaration(name, newType, notNull);
+        return withDeclaration(name, newType, notNull, wasNullable);
     }
 
     public ColumnDefinition withNotNull(boolean isNotNull) {
-        return withDeclaration(name, type, isNotNull);
+        return withDeclaration(name, type, isNotNull, wasNullable);
+    }
+
+    /** Returns the column with a NOT NULL constraint that rows at earlier timestamps may violate. */
+    public ColumnDefinition withAddedNotNull() {
+        return withDeclaration(name, type, true, true);
     }
 
     public ColumnDefinition withDefault(@Nullable Expression value) {
@@ -61,7 +75,11 @@ public record ColumnDefinition(
         return withValues(defaultValue, value);
     }
 
-    public ColumnDefinition withIdentity(int newSequenceId, boolean isGeneratedAlways, Numbering newNumbering) {
+    public ColumnDefinition withSequence(
+            @Nullable Integer newSequenceId,
+            boolean isGeneratedAlways,
+            boolean isSerial,
+            @Nullable Numbering newNumbering) {
         return new ColumnDefinition(
                 name,
                 type,
@@ -71,10 +89,13 @@ public record ColumnDefinition(
                 newSequenceId,
                 hidden,
                 isGeneratedAlways,
-                newNumbering);
+                newNumbering,
+                wasNullable,
+                isSerial);
     }
 
-    private ColumnDefinition withDeclaration(String newName, SqlType newType, boolean isNotNull) {
+    private ColumnDefinition withDeclaration(
+            String newName, SqlType newType, boolean isNotNull, boolean isFormerlyNullable) {
         return new ColumnDefinition(
                 newName,
                 newType,
@@ -84,11 +105,23 @@ public record ColumnDefinition(
                 sequenceId,
                 hidden,
                 generatedAlways,
-                numbering);
+                numbering,
+                isFormerlyNullable,
+                serial);
     }
 
     private ColumnDefinition withValues(@Nullable Expression newDefault, @Nullable Object newMissingValue) {
         return new ColumnDefinition(
-                name, type, notNull, newDefault, newMissingValue, sequenceId, hidden, generatedAlways, numbering);
+                name,
+                type,
+                notNull,
+                newDefault,
+                newMissingValue,
+                sequenceId,
+                hidden,
+                generatedAlways,
+                numbering,
+                wasNullable,
+                serial);
     }
 }

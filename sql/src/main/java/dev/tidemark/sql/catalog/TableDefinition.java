@@ -26,10 +26,11 @@ public record TableDefinition(
     /** An ordered index that each replica derives from its own rows. */
     public record Index(int id, String name, List<Integer> columns) {}
 
-    /** A constraint whose keys are stored in the {@link TableKind#UNIQUE_KEYS} table {@code keyTableId}. It is {@code primary} if it was added to an existing table as its PRIMARY KEY. */
-    public record UniqueConstraint(String name, List<Integer> columns, int keyTableId, boolean primary) {
+    /** A constraint whose keys are stored in the {@link TableKind#UNIQUE_KEYS} table {@code keyTableId}. It is {@code primary} if it was added to an existing table as its PRIMARY KEY, and {@code indexOnly} if CREATE UNIQUE INDEX added it. */
+    public record UniqueConstraint(
+            String name, List<Integer> columns, int keyTableId, boolean primary, boolean indexOnly) {
         public UniqueConstraint(String name, List<Integer> columns, int keyTableId) {
-            this(name, columns, keyTableId, false);
+            this(name, columns, keyTableId, false, false);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidemark.sql.catalog;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     gateway maintains that table, which costs CPU, lags after a large write, and slows the writes that read the
  *     view. Turn it on for a view that is mostly read whole and
  *     whose inputs get no large writes. See journal/materialized-views.md.
+ * @param namedColumns the positions of the columns that the query names, by table id, or null if release 0.2.0 or earlier stored it
  */
 public record ViewDefinition(
         int id,
@@ -27,7 +29,8 @@ public record ViewDefinition(
         Set<Integer> dependencyIds,
         List<TableDefinition.Index> indexes,
         @Nullable List<ViewFragment> fragments,
-        boolean resultTable) {
+        boolean resultTable,
+        @Nullable Map<Integer, Set<Integer>> namedColumns) {
     public ViewDefinition(
             int id,
             String name,
@@ -37,11 +40,26 @@ public record ViewDefinition(
             Plan plan,
             Set<Integer> dependencyIds,
             boolean resultTable) {
-        this(id, name, materialized, columnNames, queryText, plan, dependencyIds, List.of(), null, resultTable);
+        this(id, name, materialized, columnNames, queryText, plan, dependencyIds, List.of(), null, resultTable, null);
     }
 
     public List<ViewFragment> listFragments() {
         return fragments == null ? List.of() : fragments;
+    }
+
+    public ViewDefinition withNamedColumns(Map<Integer, Set<Integer>> columns) {
+        return new ViewDefinition(
+                id,
+                name,
+                materialized,
+                columnNames,
+                queryText,
+                plan,
+                dependencyIds,
+                indexes,
+                fragments,
+                resultTable,
+                columns);
     }
 
     public ViewDefinition withIndexes(List<TableDefinition.Index> newIndexes) {
@@ -55,10 +73,11 @@ public record ViewDefinition(
                 dependencyIds,
                 newIndexes,
                 fragments,
-                resultTable);
+                resultTable,
+                namedColumns);
     }
 
-    public ViewDefinition withStorage(Plan finishingPlan, List<ViewFragment> newFragments) {
+    public ViewDefinition withStorage(Plan finishingPlan, @Nullable List<ViewFragment> newFragments) {
         return new ViewDefinition(
                 id,
                 name,
@@ -69,6 +88,7 @@ public record ViewDefinition(
                 dependencyIds,
                 indexes,
                 newFragments,
-                resultTable);
+                resultTable,
+                namedColumns);
     }
 }

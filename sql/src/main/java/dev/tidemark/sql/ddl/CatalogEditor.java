@@ -63,8 +63,10 @@ final class CatalogEditor {
     }
 
     DdlStep.Result buildResult(List<StatementPlan.Write> writes) {
-        boolean isUnchanged =
-                writes.isEmpty() && createCatalog(original.version()).equals(original);
+        boolean isUnchanged = writes.isEmpty()
+                && createCatalog(original.version())
+                        .withRetiredNames(original.retiredNames())
+                        .equals(original);
         return new DdlStep.Result(isUnchanged ? null : buildCatalog(), writes, List.copyOf(notices));
     }
 

@@ -9,7 +9,7 @@ import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.function.Casts;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.PlanImporter;
 import dev.tidemark.sql.logical.PlanningContext;
@@ -22,7 +22,6 @@ import dev.tidemark.sql.view.ViewFragment;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The rules for changing a column without rewriting its stored values. */
 final class ColumnChanges {
@@ -35,7 +34,11 @@ final class ColumnChanges {
 
     /** Returns {@code column} as an identity column of the new sequence {@code sequenceId}. */
     static ColumnDefinition setIdentity(
-            ColumnDefinition column, int sequenceId, boolean generatedAlways, ColumnDefinition.Numbering numbering) {
+            ColumnDefinition column,
+            int sequenceId,
+            boolean generatedAlways,
+            boolean serial,
+            ColumnDefinition.Numbering numbering) {
         if (!INTEGER_TYPES.contains(column.type())) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
@@ -52,7 +55,7 @@ final class ColumnChanges {
                     "the first value of column \"%s\" is %d, but must be between 1 and %d"
                             .formatted(column.name(), numbering.firstValue(), maxValue));
         }
-        return column.withIdentity(sequenceId, generatedAlways, numbering);
+        return column.withSequence(sequenceId, generatedAlways, serial, numbering);
     }
 
     /** Returns the column at {@code position} with {@code type}, of which each of its values must be a value already. */
@@ -74,7 +77,7 @@ final class ColumnChanges {
                 .withDefault(
                         column.defaultValue() == null
                                 ? null
-                                : Intrinsics.createRelabeling(column.defaultValue(), type));
+                                : Casts.createStoredAssignment(Casts.stripImplicitCasts(column.defaultValue()), type));
     }
 
     private static boolean isWidening(SqlType source, SqlType target) {
@@ -89,17 +92,19 @@ final class ColumnChanges {
         return source.equals(target) || (isSameFamily && (target.precision() < 0 || isLonger));
     }
 
-    /** Returns a view whose plan reads the column at {@code position} of the table {@code tableId}, or null. */
-    static @Nullable ViewDefinition findReader(Catalog catalog, int tableId, int position) {
+    /** Returns the views that name the column at {@code position} of the table {@code tableId}, oldest first. */
+    static List<ViewDefinition> findReaders(Catalog catalog, int tableId, int position) {
         return catalog.views().values().stream()
-                .filter(view -> Stream.concat(
-                                Stream.of(view.plan()),
-                                view.listFragments().stream().map(ViewFragment::rows))
-                        .anyMatch(plan -> readsColumn(plan, catalog, tableId, position)))
-                .findFirst()
-                .orElse(null);
+                .filter(view -> view.namedColumns() != null
+                        ? view.namedColumns().getOrDefault(tableId, Set.of()).contains(position)
+                        : Stream.concat(
+                                        Stream.of(view.plan()),
+                                        view.listFragments().stream().map(ViewFragment::rows))
+                                .anyMatch(plan -> readsColumn(plan, catalog, tableId, position)))
+                .toList();
     }
 
+    /** Also counts a column that only breaks ties. */
     private static boolean readsColumn(Plan plan, Catalog catalog, int tableId, int position) {
         Projection root = new PlanImporter(new PlanningContext(), catalog).importPlan(plan);
         return Relations.containsNode(root.relation(), node -> {

@@ -79,13 +79,7 @@ public final class DdlPlanner {
                         Map.of(),
                         false);
             case Definition.CreateIndex create -> planCreateIndex(create);
-            case Definition.AlterTable alter ->
-                planTableChange(
-                        alter.name(),
-                        alter.ifExists(),
-                        alter.alterations().stream().anyMatch(DdlPlanner::addsKey),
-                        (table, context) ->
-                                alter.alterations().forEach(alteration -> table.applyAlteration(alteration, context)));
+            case Definition.AlterTable alter -> planAlterTable(alter);
             case Definition.TruncateAndRestart truncate ->
                 new Action.Ddl(
                         List.of((catalog, _) -> truncateAndRestart(catalog, truncate.tables())), null, Map.of(), false);
@@ -187,6 +181,29 @@ public final class DdlPlanner {
                                 .apply(catalog, context)
                         : onTable.steps().getFirst().apply(catalog, context);
         return new Action.Ddl(List.of(step), null, Map.of(), false);
+    }
+
+    private Action.Ddl planAlterTable(Definition.AlterTable alter) {
+        Action.Ddl onTable = planTableChange(
+                alter.name(),
+                alter.ifExists(),
+                alter.alterations().stream().anyMatch(DdlPlanner::addsKey),
+                (table, context) -> table.applyAlterations(alter.alterations(), context));
+        if (!(alter.alterations().getFirst() instanceof Definition.Rename
+                || alter.alterations().getFirst() instanceof Definition.SetDefault)) {
+            return onTable;
+        }
+        // PostgreSQL accepts these two for other relations too.
+        List<DdlStep> steps = new ArrayList<>(onTable.steps());
+        steps.set(0, (catalog, context) -> {
+            if (new CatalogEditor(catalog).findRelation(alter.name().name())
+                            instanceof CatalogEditor.NamedRelation relation
+                    && relation.kind() != Definition.ObjectKind.TABLE) {
+                throw SqlException.createUnsupported("ALTER TABLE on " + relation.kind() + " \"" + alter.name() + "\"");
+            }
+            return onTable.steps().getFirst().apply(catalog, context);
+        });
+        return new Action.Ddl(steps, onTable.undo(), Map.of(), false);
     }
 
     private static boolean addsKey(Definition.Alteration alteration) {

@@ -1,7 +1,6 @@
 package dev.tidemark.sql.ddl;
 
 import dev.tidemark.core.SqlError;
-import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.catalog.ViewDefinition;
@@ -10,6 +9,7 @@ import dev.tidemark.sql.syntax.QualifiedName;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -64,17 +64,19 @@ final class ObjectDropper {
         }
         TableEditor table = new TableEditor(
                 catalog, binder, Objects.requireNonNull(catalog.getTables().get(ownerId)));
-        if (table.isPrimaryKeyName(name)) {
-            throw new SqlException(
-                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                    "cannot drop index " + name + " because constraint " + name + " on table "
-                            + table.getTable().name() + " requires it");
+        if (table.isKeyConstraintName(name)) {
+            throw SqlError.of(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "cannot drop index " + name + " because constraint " + name + " on table "
+                                    + table.getTable().name() + " requires it")
+                    .withHint("Use ALTER TABLE ... DROP CONSTRAINT instead.")
+                    .toException();
         }
         table.dropIndex(name);
     }
 
     private void dropDependents(int id, String description, boolean cascade) {
-        Deque<ViewDefinition> dependents = new ArrayDeque<>(catalog.findDependents(id));
+        List<ViewDefinition> dependents = catalog.findDependents(id);
         if (!cascade && !dependents.isEmpty()) {
             throw SqlError.of(
                             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
@@ -85,6 +87,12 @@ final class ObjectDropper {
                     .withHint("Use DROP ... CASCADE to drop the dependent objects too.")
                     .toException();
         }
+        dropViews(dependents);
+    }
+
+    /** Drops {@code views} and the views that read them, as CASCADE does. */
+    void dropViews(List<ViewDefinition> views) {
+        Deque<ViewDefinition> dependents = new ArrayDeque<>(views);
         while (!dependents.isEmpty()) {
             ViewDefinition view = dependents.remove();
             if (catalog.getViews().containsKey(view.id())) {

@@ -19,8 +19,9 @@ final class PendingTables {
 
     /** Returns the pending table that equals {@code template} apart from its id, after adding it if there is none. */
     static TableDefinition findOrAdd(CatalogEditor catalog, TableDefinition template) {
+        Set<Integer> usedIds = collectUsedIds(catalog);
         for (TableDefinition table : catalog.getTables().values()) {
-            if (table.equals(withId(template, table.id()))) {
+            if (!usedIds.contains(table.id()) && table.equals(withId(template, table.id()))) {
                 return table;
             }
         }
@@ -31,15 +32,19 @@ final class PendingTables {
 
     /** Removes the tables whose names satisfy {@code isSelected} and that no constraint uses. */
     static void removeUnused(CatalogEditor catalog, Predicate<String> isSelected) {
-        Set<Integer> usedIds = catalog.getTables().values().stream()
-                .flatMap(table -> table.uniqueConstraints().stream())
-                .map(TableDefinition.UniqueConstraint::keyTableId)
-                .collect(Collectors.toSet());
+        Set<Integer> usedIds = collectUsedIds(catalog);
         catalog.getTables()
                 .values()
                 .removeIf(table -> table.kind() != TableKind.BASE
                         && isSelected.test(table.name())
                         && !usedIds.contains(table.id()));
+    }
+
+    private static Set<Integer> collectUsedIds(CatalogEditor catalog) {
+        return catalog.getTables().values().stream()
+                .flatMap(table -> table.uniqueConstraints().stream())
+                .map(TableDefinition.UniqueConstraint::keyTableId)
+                .collect(Collectors.toSet());
     }
 
     static void removeUnusedKeyTables(CatalogEditor catalog, int tableId) {

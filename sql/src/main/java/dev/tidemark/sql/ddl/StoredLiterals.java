@@ -1,11 +1,9 @@
 package dev.tidemark.sql.ddl;
 
-import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
@@ -15,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Resolves the literals that depend on the time zone, such as {@code timestamptz '2027-01-01'}, when a definition is stored. Otherwise a
+ * Resolves the literals that depend on the time or its zone, such as {@code timestamptz '2027-01-01'} and {@code 'now'}, when a definition is stored. Otherwise a
  * default, constraint or view would mean something else in each session.
  */
 final class StoredLiterals {
@@ -34,17 +32,7 @@ final class StoredLiterals {
         Map<Integer, ViewDefinition> views = new TreeMap<>(changed.views());
         views.replaceAll((id, view) -> view.equals(original.views().get(id))
                 ? view
-                : new ViewDefinition(
-                        id,
-                        view.name(),
-                        view.materialized(),
-                        view.columnNames(),
-                        view.queryText(),
-                        resolver.resolvePlan(view.plan()),
-                        view.dependencyIds(),
-                        view.indexes(),
-                        view.fragments(),
-                        view.resultTable()));
+                : view.withStorage(resolver.resolvePlan(view.plan()), view.fragments()));
         return new Catalog(changed.version(), changed.nextId(), tables, views, changed.users(), changed.settings());
     }
 
@@ -66,15 +54,6 @@ final class StoredLiterals {
 
     private Expression resolveExpression(Expression expression) {
         return Expressions.rewrite(
-                expression, node -> isZonedLiteral(node) ? Expressions.bindContext(node, context) : node);
-    }
-
-    private static boolean isZonedLiteral(Expression node) {
-        return node instanceof Expression.Call call
-                && call.type().kind() == TypeKind.TIMESTAMPTZ
-                && call.arguments().size() == 2
-                && call.arguments().getFirst() instanceof Constant text
-                && text.value() instanceof String
-                && call.arguments().getLast().equals(Intrinsics.TIME_ZONE);
+                expression, node -> Intrinsics.isLiteral(node) ? Expressions.bindContext(node, context) : node);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.ddl;
 
+import com.google.common.collect.Iterables;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -24,6 +25,7 @@ import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -86,7 +88,25 @@ final class TableEditor {
         return validation;
     }
 
-    void applyAlteration(Definition.Alteration alteration, StatementContext context) {
+    /** Applies {@code alterations} in PostgreSQL's order: removals, changes of type, new columns, and then the rest. */
+    void applyAlterations(List<Definition.Alteration> alterations, StatementContext context) {
+        alterations.stream()
+                .sorted(Comparator.comparingInt(TableEditor::getPhase))
+                .forEachOrdered(alteration -> applyAlteration(alteration, context));
+    }
+
+    private static int getPhase(Definition.Alteration alteration) {
+        return switch (alteration) {
+            case Definition.DropColumn _, Definition.DropConstraint _ -> 0;
+            case Definition.SetDefault set when set.value() == null -> 0;
+            case Definition.SetNotNull set when !set.notNull() -> 0;
+            case Definition.SetType _ -> 1;
+            case Definition.AddColumn _ -> 2;
+            default -> 3;
+        };
+    }
+
+    private void applyAlteration(Definition.Alteration alteration, StatementContext context) {
         switch (alteration) {
             case Definition.Constraint constraint -> addConstraint(constraint);
             case Definition.AddColumn add -> addColumn(add, context);
@@ -116,11 +136,14 @@ final class TableEditor {
                 }
                 List<Integer> columns = resolveKey(key.columnNames());
                 columns.forEach(position -> setNotNull(position, true));
-                addUniqueIndex(chooseIndexName(key.name(), List.of(), PRIMARY_KEY_SUFFIX), columns, true);
+                addUniqueIndex(chooseIndexName(key.name(), List.of(), PRIMARY_KEY_SUFFIX), columns, true, false);
             }
             case Definition.Key key ->
                 addUniqueIndex(
-                        chooseIndexName(key.name(), key.columnNames(), "key"), resolveKey(key.columnNames()), false);
+                        chooseIndexName(key.name(), key.columnNames(), "key"),
+                        resolveKey(key.columnNames()),
+                        false,
+                        false);
         }
     }
 
@@ -129,7 +152,7 @@ final class TableEditor {
         if (create.name() == null || catalog.checkNewName(create.name(), create.ifNotExists())) {
             String name = chooseIndexName(create.name(), create.columnNames(), "idx");
             if (create.unique()) {
-                addUniqueIndex(name, columns, false);
+                addUniqueIndex(name, columns, false, true);
             } else {
                 addIndex(name, columns);
             }
@@ -159,11 +182,12 @@ final class TableEditor {
         ColumnDefinition column =
                 ColumnDefinition.of(specification.name(), type).withNotNull(specification.notNull());
         if (specification.identity()
-                instanceof Definition.Identity(boolean generatedAlways, long start, long increment)) {
+                instanceof Definition.Identity(boolean generatedAlways, boolean serial, long start, long increment)) {
             return ColumnChanges.setIdentity(
                     column,
                     catalog.allocateId(),
                     generatedAlways,
+                    serial,
                     new ColumnDefinition.Numbering(start, start, increment));
         }
         return specification.defaultValue() == null
@@ -208,6 +232,9 @@ final class TableEditor {
         if (table.columns().stream().filter(column -> !column.hidden()).count() == 1) {
             throw SqlException.createUnsupported("dropping the last column of a table");
         }
+        if (drop.cascade()) {
+            new ObjectDropper(catalog, binder).dropViews(findReaders(position));
+        }
         checkNoViewReads(position, SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
         table.indexes().stream()
                 .filter(index -> index.columns().contains(position))
@@ -228,7 +255,7 @@ final class TableEditor {
     }
 
     private void checkNoViewReads(int position, SqlState state) {
-        if (ColumnChanges.findReader(catalog.buildCatalog(), table.id(), position) instanceof ViewDefinition view) {
+        if (Iterables.getFirst(findReaders(position), null) instanceof ViewDefinition view) {
             throw SqlError.of(
                             state,
                             "view \"" + view.name() + "\" reads column \""
@@ -236,6 +263,10 @@ final class TableEditor {
                     .withHint("Drop the view first.")
                     .toException();
         }
+    }
+
+    private List<ViewDefinition> findReaders(int position) {
+        return ColumnChanges.findReaders(catalog.buildCatalog(), table.id(), position);
     }
 
     void restartIdentities() {
@@ -257,7 +288,8 @@ final class TableEditor {
                 old.start(), Objects.requireNonNullElse(nextValue, old.start()), old.increment());
         replaceColumn(
                 position,
-                _ -> ColumnChanges.setIdentity(column, catalog.allocateId(), column.generatedAlways(), numbering));
+                _ -> ColumnChanges.setIdentity(
+                        column, catalog.allocateId(), column.generatedAlways(), column.serial(), numbering));
     }
 
     private void appendColumn(ColumnDefinition column) {
@@ -288,13 +320,21 @@ final class TableEditor {
 
     private void setDefault(Definition.SetDefault set) {
         int position = RelationNames.getColumn(table, set.columnName());
-        if (table.columns().get(position).sequenceId() != null) {
+        checkNotIdentity(position);
+        ExpressionNode value = set.value();
+        replaceColumn(
+                position,
+                column -> column.withSequence(null, false, false, null)
+                        .withDefault(value == null ? null : binder.bindDefault(value, column)));
+    }
+
+    private void checkNotIdentity(int position) {
+        ColumnDefinition column = table.columns().get(position);
+        if (column.sequenceId() != null && !column.serial()) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR,
-                    "column \"" + set.columnName() + "\" of relation \"" + table.name() + "\" is an identity column");
+                    "column \"" + column.name() + "\" of relation \"" + table.name() + "\" is an identity column");
         }
-        ExpressionNode value = set.value();
-        replaceColumn(position, column -> column.withDefault(value == null ? null : binder.bindDefault(value, column)));
     }
 
     private void setNotNull(int position, boolean notNull) {
@@ -304,21 +344,26 @@ final class TableEditor {
         }
         if (notNull) {
             requireNotNull(position);
-        } else if (table.primaryKey().contains(position)
+            return;
+        }
+        checkNotIdentity(position);
+        if (table.primaryKey().contains(position)
                 || table.uniqueConstraints().stream()
                         .anyMatch(constraint ->
                                 constraint.primary() && constraint.columns().contains(position))) {
             throw new SqlException(
                     SqlState.INVALID_TABLE_DEFINITION, "column \"" + column.name() + "\" is in a primary key");
-        } else if (!catalog.findDependents(table.id()).isEmpty()) {
-            // The stored plan of a view may rely on the constraint.
-            throw SqlException.createUnsupported("DROP NOT NULL on a table that a view reads");
         }
-        replaceColumn(position, _ -> column.withNotNull(notNull));
+        if (column.isNeverNull()) {
+            // The stored plan of a view may rely on the constraint.
+            checkNoViewReads(position, SqlState.FEATURE_NOT_SUPPORTED);
+        }
+        replaceColumn(position, _ -> column.withNotNull(false));
     }
 
     private void requireNotNull(int position) {
         ColumnDefinition column = table.columns().get(position);
+        replaceColumn(position, ColumnDefinition::withAddedNotNull);
         validation.addViolation(
                 new Expression.IsNull(new Column(position, column.type())),
                 SqlError.of(
@@ -384,8 +429,8 @@ final class TableEditor {
     }
 
     /** Uses the pending key table for these columns if an earlier step has added one. */
-    private void addUniqueIndex(String name, List<Integer> columns, boolean primary) {
-        String keyTableName = KEY_TABLE_PREFIX + table.id() + "_" + checkConstraintName(name);
+    private void addUniqueIndex(String name, List<Integer> columns, boolean primary, boolean indexOnly) {
+        String keyTableName = KEY_TABLE_PREFIX + table.id() + "_" + (indexOnly ? name : checkConstraintName(name));
         List<ColumnDefinition> keyColumns = columns.stream()
                 .map(table.columns()::get)
                 .map(column -> ColumnDefinition.of(column.name(), column.type()))
@@ -400,7 +445,7 @@ final class TableEditor {
                         IntStream.range(0, columns.size()).boxed().toList(),
                         name));
         TableDefinition.UniqueConstraint constraint =
-                new TableDefinition.UniqueConstraint(name, columns, keyTable.id(), primary);
+                new TableDefinition.UniqueConstraint(name, columns, keyTable.id(), primary, indexOnly);
         addIndex(name, columns);
         updateTable(table.withUniqueConstraints(Relations.concat(table.uniqueConstraints(), List.of(constraint))));
         validation.addUniqueConstraint(constraint);
@@ -428,13 +473,19 @@ final class TableEditor {
     }
 
     private boolean hasConstraint(String name) {
-        return isPrimaryKeyName(name)
-                || table.checks().stream().anyMatch(check -> check.name().equals(name))
-                || table.uniqueConstraints().stream()
-                        .anyMatch(constraint -> constraint.name().equals(name));
+        return isKeyConstraintName(name)
+                || table.checks().stream().anyMatch(check -> check.name().equals(name));
     }
 
-    boolean isPrimaryKeyName(String name) {
+    /** Returns whether a PRIMARY KEY or UNIQUE constraint owns the index {@code name}. */
+    boolean isKeyConstraintName(String name) {
+        return isPrimaryKeyName(name)
+                || table.uniqueConstraints().stream()
+                        .anyMatch(constraint ->
+                                !constraint.indexOnly() && constraint.name().equals(name));
+    }
+
+    private boolean isPrimaryKeyName(String name) {
         return ObjectIds.hasDeclaredPrimaryKey(table) && table.primaryKeyName().equals(name);
     }
 

@@ -44,7 +44,7 @@ final class ViewEditor {
         if (replaced != null) {
             checkReplacement(editor, replaced, view);
         }
-        editor.getViews().put(id, view);
+        editor.getViews().put(id, view.withNamedColumns(context.getNamedColumns()));
     }
 
     private static void checkReplacement(CatalogEditor editor, ViewDefinition replaced, ViewDefinition view) {

@@ -101,7 +101,7 @@ public final class ExpressionPrinter {
     }
 
     private static boolean isImplicitCast(Expression.Call call) {
-        return call.function().equals(Intrinsics.RELABEL) || Casts.isImplicitCast(call);
+        return call.function().equals(Intrinsics.RELABEL) || Intrinsics.isLiteral(call) || Casts.isImplicitCast(call);
     }
 
     private static boolean isOperator(Expression.Call call) {

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.expression;
 
+import com.google.common.base.Verify;
 import com.google.common.hash.Hashing;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -18,6 +19,7 @@ public final class Intrinsics {
     public static final String ALL_SETTINGS = "*";
 
     static final String RELABEL = "$relabel";
+    private static final String LITERAL = "$literal";
     private static final String START_TIME = "$start_time";
     private static final String SEED = "$seed";
     private static final String SETTING = "$setting";
@@ -58,6 +60,15 @@ public final class Intrinsics {
                 : new Expression.Call(RELABEL, List.of(operand), type);
     }
 
+    /** Marks {@code value} as a literal, such as {@code 'today'}, that needs the statement context. A definition stores its value. */
+    public static Expression createLiteral(Expression value) {
+        return new Expression.Call(LITERAL, List.of(value), value.type());
+    }
+
+    public static boolean isLiteral(Expression node) {
+        return node instanceof Expression.Call call && call.function().equals(LITERAL);
+    }
+
     static Expression createEntropy(int callSite, List<Expression> rowIdentity) {
         List<Expression> inputs =
                 new ArrayList<>(List.of(STATEMENT_SEED, new Expression.Constant((long) callSite, SqlType.INT4)));
@@ -78,6 +89,11 @@ public final class Intrinsics {
                         });
     }
 
+    /** Returns whether {@code node} has another value in each execution of its statement. */
+    public static boolean readsTimeOrSeed(Expression node) {
+        return node.equals(NOW) || node.equals(STATEMENT_SEED) || isUnseededEntropy(node);
+    }
+
     static @Nullable String getSettingName(Expression node) {
         if (!(node instanceof Expression.Call call && call.function().equals(SETTING))) {
             return null;
@@ -90,8 +106,12 @@ public final class Intrinsics {
     /** Returns null if {@code call} is not an intrinsic. */
     static @Nullable Evaluator compileCall(Expression.Call call, Evaluator[] arguments) {
         return switch (call.function()) {
-            case RELABEL -> arguments[0];
-            case START_TIME -> (_, context) -> context.startMicros();
+            case RELABEL, LITERAL -> arguments[0];
+            case START_TIME ->
+                (_, context) -> {
+                    Verify.verify(context != StatementContext.EMPTY, "now() was evaluated without a statement context");
+                    return context.startMicros();
+                };
             case SEED -> (_, context) -> context.seed();
             case SETTING ->
                 (row, context) -> arguments[0].evaluate(row, context) instanceof String name
@@ -112,7 +132,8 @@ public final class Intrinsics {
 
     private static @Nullable String findSetting(String name, StatementContext context) {
         String value = context.settings().get(name);
-        return value == null && name.equals(TIME_ZONE_SETTING) ? "UTC" : value;
+        Verify.verify(value != null || !name.equals(TIME_ZONE_SETTING), "the statement context has no time zone");
+        return value;
     }
 
     private static Evaluator compileEntropy(Evaluator[] arguments) {

@@ -2,15 +2,27 @@ package dev.tidemark.sql.expression;
 
 import dev.tidemark.core.Row;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The values that are fixed when a statement starts. Every attempt and every node evaluates with the same context.
  *
  * @param startMicros the value of {@code now()}
  * @param seed a random number per statement execution, from which random values and hidden row ids derive
- * @param settings the session settings that the statement's expressions read, such as the time zone
+ * @param settings all settings of the session, because the statement may be planned again and then read other ones
  */
 public record StatementContext(Row parameters, long startMicros, long seed, Map<String, String> settings) {
-    /** The context for expressions that have no parameters and no context-dependent calls. */
+    /** The context for expressions that need none. Reading a parameter, the start time or the time zone from it fails. */
     public static final StatementContext EMPTY = new StatementContext(Row.EMPTY, 0, 0, Map.of());
+
+    /** Returns this context with only the settings {@code names}, a result of {@link Expressions#collectSettings}. */
+    public StatementContext retainSettings(Set<String> names) {
+        if (names.contains(Intrinsics.ALL_SETTINGS)) {
+            return this;
+        }
+        Map<String, String> retained = new TreeMap<>();
+        names.forEach(name -> retained.compute(name, (_, _) -> settings.get(name)));
+        return new StatementContext(parameters, startMicros, seed, retained);
+    }
 }

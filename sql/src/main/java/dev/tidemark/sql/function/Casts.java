@@ -44,7 +44,25 @@ public final class Casts {
         return call.function().equals(ASSIGNMENT_CAST);
     }
 
-    static boolean isAllowed(SqlType source, SqlType target, CastContext context) {
+    /** Returns {@code expression} without the outer casts that an assignment added. */
+    public static Expression stripImplicitCasts(Expression expression) {
+        Expression stripped = Expressions.stripRelabeling(expression);
+        return stripped instanceof Expression.Call call && isImplicitCast(call)
+                ? stripImplicitCasts(call.arguments().getFirst())
+                : stripped;
+    }
+
+    /** Converts the typed {@code value} to {@code target}. A constant that this changes is kept, so that {@link #stripImplicitCasts} restores it. */
+    public static Expression createStoredAssignment(Expression value, SqlType target) {
+        Expression cast = createCast(value, target, CastContext.ASSIGNMENT);
+        return value instanceof Expression.Constant original
+                        && cast instanceof Expression.Constant converted
+                        && !Objects.equals(original.value(), converted.value())
+                ? createCall(value, target, CastContext.ASSIGNMENT)
+                : cast;
+    }
+
+    public static boolean isAllowed(SqlType source, SqlType target, CastContext context) {
         Rule rule = findRule(source, target);
         return rule != null && rule.context().compareTo(context) <= 0;
     }
@@ -62,9 +80,12 @@ public final class Casts {
         }
         if (operand instanceof Expression.Constant constant
                 && (constant.value() == null || source.equals(SqlType.UNKNOWN))) {
-            return constant.value() instanceof String text
-                    ? createCast(parseLiteral(text, target.withoutModifiers()), target, context)
-                    : new Expression.Constant(null, target);
+            if (!(constant.value() instanceof String text)) {
+                return new Expression.Constant(null, target);
+            }
+            Expression value = parseLiteral(text, target.withoutModifiers());
+            return createCast(
+                    value instanceof Expression.Constant ? value : Intrinsics.createLiteral(value), target, context);
         }
         if (target.precision() < 0
                 && Objects.requireNonNull(findRule(source, target)).converter() == CastRules.IDENTITY) {

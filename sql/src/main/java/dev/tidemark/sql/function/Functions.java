@@ -12,6 +12,7 @@ import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.function.OverloadResolver.Candidate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -21,13 +22,14 @@ import java.util.stream.Collectors;
  */
 public final class Functions {
     /** Resolves expressions that have no untyped parameters and name no relations. */
-    public static final Functions BUILT_IN = new Functions(Catalog.INITIAL, (_, _) -> {});
+    public static final Functions BUILT_IN = new Functions(() -> Catalog.INITIAL, (_, _) -> {});
 
-    private final Catalog catalog;
+    private final Supplier<Catalog> catalog;
     private final ParameterTyper parameterTyper;
     private final OperatorResolver operators = new OperatorResolver(this);
 
-    public Functions(Catalog catalog, ParameterTyper parameterTyper) {
+    /** {@code catalog} is called only if a result depends on it. */
+    public Functions(Supplier<Catalog> catalog, ParameterTyper parameterTyper) {
         this.catalog = catalog;
         this.parameterTyper = parameterTyper;
     }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +47,9 @@ final class ObjectIdentifiers {
     }
 
     /** {@code key} is an OID or a name. An unknown name is an error if {@code isRequired}, and else yields NULL. */
-    static Expression createLookUp(Expression key, TypeKind kind, Catalog catalog, boolean isRequired) {
+    static Expression createLookUp(Expression key, TypeKind kind, Supplier<Catalog> catalog, boolean isRequired) {
         Map<Long, String> names = switch (kind) {
-            case REGCLASS -> ObjectIds.listRelationNames(catalog);
+            case REGCLASS -> ObjectIds.listRelationNames(catalog.get());
             case REGNAMESPACE -> ObjectIds.SCHEMA_NAMES;
             case REGPROC -> Map.of(ObjectIds.ARRAY_INPUT_FUNCTION, "array_in");
             default -> Map.of();

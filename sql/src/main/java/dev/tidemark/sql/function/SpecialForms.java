@@ -14,6 +14,7 @@ import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that resolve to other expressions instead of to an overload. */
@@ -26,7 +27,7 @@ final class SpecialForms {
 
     /** Returns null if the call is not a special form. */
     static @Nullable Expression resolveCall(
-            Functions functions, Catalog catalog, String name, List<Expression> arguments) {
+            Functions functions, Supplier<Catalog> catalog, String name, List<Expression> arguments) {
         if (arguments.isEmpty()) {
             return resolveNullary(name);
         }
@@ -64,7 +65,7 @@ final class SpecialForms {
     }
 
     private static @Nullable Expression resolveUnary(
-            Functions functions, Catalog catalog, String name, Expression argument) {
+            Functions functions, Supplier<Catalog> catalog, String name, Expression argument) {
         return switch (name) {
             case "pg_typeof" ->
                 new Expression.Constant(ObjectIdentifiers.describeType(argument.type()), SqlType.of(TypeKind.REGTYPE));

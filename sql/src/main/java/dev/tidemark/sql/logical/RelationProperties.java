@@ -71,7 +71,7 @@ public final class RelationProperties {
         switch (relation) {
             case Relation.Scan scan ->
                 IntStream.range(0, scan.columns().size())
-                        .filter(position -> scan.table().columns().get(position).notNull())
+                        .filter(position -> scan.table().columns().get(position).isNeverNull())
                         .forEach(
                                 position -> ids.set(scan.columns().get(position).index()));
             case Relation.Join join when join.kind() == JoinKind.FULL -> {}

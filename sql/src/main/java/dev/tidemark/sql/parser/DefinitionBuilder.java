@@ -130,13 +130,13 @@ final class DefinitionBuilder {
         };
     }
 
-    private static Definition.ObjectKind getObjectKind(DropContext context) {
-        if (context.VIEW() != null) {
-            return context.MATERIALIZED() != null
+    static Definition.ObjectKind getObjectKind(ParserRuleContext context) {
+        if (context.getToken(SqlLexer.VIEW, 0) != null) {
+            return context.getToken(SqlLexer.MATERIALIZED, 0) != null
                     ? Definition.ObjectKind.MATERIALIZED_VIEW
                     : Definition.ObjectKind.VIEW;
         }
-        return context.TABLE() != null ? Definition.ObjectKind.TABLE : Definition.ObjectKind.INDEX;
+        return context.getToken(SqlLexer.TABLE, 0) != null ? Definition.ObjectKind.TABLE : Definition.ObjectKind.INDEX;
     }
 
     private Definition buildCreateTable(CreateTableContext context) {
@@ -203,7 +203,7 @@ final class DefinitionBuilder {
             start = option.START() == null ? start : parseInteger(option.signedInteger());
             increment = option.INCREMENT() == null ? increment : parseInteger(option.signedInteger());
         }
-        return new Definition.Identity(context.ALWAYS() != null, start, increment);
+        return new Definition.Identity(context.ALWAYS() != null, false, start, increment);
     }
 
     private static long parseInteger(SqlParser.SignedIntegerContext context) {
@@ -273,7 +273,8 @@ final class DefinitionBuilder {
             case DropConstraintContext drop ->
                 new Definition.DropConstraint(Tokens.getName(drop.identifier()), drop.ifExists() != null);
             case SqlParser.DropColumnContext drop ->
-                new Definition.DropColumn(Tokens.getName(drop.identifier()), drop.ifExists() != null);
+                new Definition.DropColumn(
+                        Tokens.getName(drop.identifier()), drop.ifExists() != null, drop.CASCADE() != null);
             case SqlParser.SetTypeContext set -> buildSetType(set);
             case SqlParser.RestartIdentityContext restart ->
                 new Definition.RestartIdentity(

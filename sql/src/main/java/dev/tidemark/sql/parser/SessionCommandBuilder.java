@@ -22,9 +22,11 @@ import dev.tidemark.sql.parser.SqlParser.SettingNameContext;
 import dev.tidemark.sql.parser.SqlParser.ShowContext;
 import dev.tidemark.sql.parser.SqlParser.TransactionModeContext;
 import dev.tidemark.sql.parser.SqlParser.TransactionModesContext;
+import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -100,8 +102,41 @@ final class SessionCommandBuilder {
                 }
                 yield new SessionCommand.Discard(name == null);
             }
+            case RefreshContext refresh ->
+                new SessionCommand.CheckRelations(
+                        List.of(Tokens.getQualifiedName(refresh.qualifiedName())),
+                        Definition.ObjectKind.MATERIALIZED_VIEW,
+                        null);
+            case SqlParser.VacuumContext vacuum ->
+                new SessionCommand.CheckRelations(
+                        vacuum.qualifiedName().stream()
+                                .map(Tokens::getQualifiedName)
+                                .toList(),
+                        null,
+                        null);
+            case SqlParser.CommentContext comment -> buildComment(comment);
             default -> new SessionCommand.NoOperation();
         };
+    }
+
+    private static SessionCommand buildComment(SqlParser.CommentContext context) {
+        if (context.COLUMN() == null) {
+            return new SessionCommand.CheckRelations(
+                    List.of(Tokens.getQualifiedName(context.qualifiedName())),
+                    DefinitionBuilder.getObjectKind(context),
+                    null);
+        }
+        List<String> parts = Tokens.getNames(context.qualifiedName().identifier());
+        if (parts.size() == 1) {
+            throw Tokens.createSyntaxError(
+                    "column name must be qualified", context.qualifiedName().getStart());
+        }
+        return new SessionCommand.CheckRelations(
+                List.of(Tokens.createQualifiedName(
+                        parts.subList(0, parts.size() - 1),
+                        context.qualifiedName().getStart())),
+                null,
+                parts.getLast());
     }
 
     private static SessionCommand buildSet(SetContext context) {

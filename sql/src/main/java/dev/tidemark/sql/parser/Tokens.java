@@ -85,7 +85,7 @@ final class Tokens {
                 context.getStart());
     }
 
-    private static QualifiedName createQualifiedName(List<String> parts, Token start) {
+    static QualifiedName createQualifiedName(List<String> parts, Token start) {
         if (parts.size() > 2) {
             throw SqlException.createUnsupported("a name that is qualified by a database");
         }

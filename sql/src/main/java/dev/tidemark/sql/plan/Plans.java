@@ -1,9 +1,13 @@
 package dev.tidemark.sql.plan;
 
+import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.logical.Relations;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -45,6 +49,36 @@ public final class Plans {
      */
     public static boolean readsTables(Plan plan) {
         return containsNode(plan, node -> node instanceof Plan.Scan || node instanceof Plan.ViewScan);
+    }
+
+    /** Passes every expression of every node to {@code visitor}. */
+    public static void visitExpressions(Plan plan, Consumer<Expression> visitor) {
+        visitNodes(
+                plan,
+                node -> mapNode(node, UnaryOperator.identity(), expression -> {
+                    visitor.accept(expression);
+                    return expression;
+                }));
+    }
+
+    /** Returns the union of {@link Expressions#collectSettings} over the expressions of {@code plan}. */
+    public static Set<String> collectSettings(Plan plan) {
+        Set<String> names = new TreeSet<>();
+        visitExpressions(plan, expression -> names.addAll(Expressions.collectSettings(expression)));
+        return names;
+    }
+
+    /** Refuses {@code plan} for {@code purpose}, which follows its changes, if its result can change without a write. */
+    public static void checkIndependentOfTime(Plan plan, String purpose) {
+        visitExpressions(plan, expression -> {
+            if (Expressions.containsNode(expression, Intrinsics::readsTimeOrSeed)) {
+                throw SqlException.createUnsupported(purpose + " that depends on now() or random values")
+                        .getError()
+                        .withHint(
+                                "Select the time as a column and filter by it when reading, or compare it with a constant.")
+                        .toException();
+            }
+        });
     }
 
     /** Returns the input column such that selecting on it is the same as selecting on the output {@code column}, or -1. */

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.statement;
 
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.expression.Expression;
@@ -43,6 +44,7 @@ public sealed interface Action {
     /**
      * SUBSCRIBE. The result columns are {@code timestamp bigint}, {@code progress boolean} and {@code diff bigint}, followed by those of {@code plan}.
      *
+     * @param catalog the catalog that {@code plan} is bound to
      * @param snapshot whether the rows at the starting timestamp are sent before the changes
      * @param progress whether rows that only report progress are sent
      * @param asOf the bigint starting timestamp
@@ -50,10 +52,12 @@ public sealed interface Action {
      */
     record Subscribe(
             Plan plan,
+            Catalog catalog,
             boolean snapshot,
             boolean progress,
             @Nullable Expression asOf,
-            @Nullable Expression upTo) implements Action {}
+            @Nullable Expression upTo)
+            implements Action {}
 
     /**
      * Changes the catalog. Each step is applied to the latest catalog and committed, and applied again if the catalog changed meanwhile.

@@ -12,7 +12,6 @@ import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.explain.PlanPrinter;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
-import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
@@ -28,8 +27,6 @@ import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one statement that reads or writes rows. */
@@ -42,7 +39,7 @@ final class DataStatementPlanner {
 
     private final BindContext context;
     private final Binder binder;
-    private final Set<String> settingNames = new TreeSet<>();
+
     private @Nullable List<ResultColumn> columns;
 
     DataStatementPlanner(BindContext context) {
@@ -52,7 +49,8 @@ final class DataStatementPlanner {
 
     PlannedStatement planStatement(DataStatement statement) {
         Action action = planAction(statement);
-        return new PlannedStatement(action, context.getParameterTypes(), columns, settingNames);
+        return new PlannedStatement(
+                action, context.getParameterTypes(), columns, context.getNamedColumns(), context.dependsOnCatalog());
     }
 
     private Action planAction(DataStatement statement) {
@@ -85,8 +83,11 @@ final class DataStatementPlanner {
             case DataStatement.Subscribe subscribe -> {
                 BoundQuery query = binder.bindQuery(subscribe.query());
                 columns = Relations.concat(SUBSCRIBE_COLUMNS, describeColumns(query));
+                Plan plan = createPlan(query.relation(), query.outputs());
+                Plans.checkIndependentOfTime(plan, "SUBSCRIBE to a query");
                 yield new Action.Subscribe(
-                        createPlan(query.relation(), query.outputs()),
+                        plan,
+                        context.getCatalog(),
                         subscribe.snapshot(),
                         subscribe.progress(),
                         bindTimestamp(subscribe.asOf(), "AS OF"),
@@ -117,9 +118,9 @@ final class DataStatementPlanner {
                     && call.arguments().size() == 3) {
                 List<ExpressionNode> arguments = call.arguments();
                 changes.add(new Action.SettingChange(
-                        bindScalar(arguments.get(0), SqlType.TEXT, "set_config"),
-                        addSettingNames(binder.bindRepeatableText(arguments.get(1), "set_config")),
-                        bindScalar(arguments.get(2), SqlType.BOOLEAN, "set_config")));
+                        binder.bindScalar(arguments.get(0), SqlType.TEXT, "set_config"),
+                        binder.bindRepeatableText(arguments.get(1), "set_config"),
+                        binder.bindScalar(arguments.get(2), SqlType.BOOLEAN, "set_config")));
 
                 items.add(new QueryNode.SingleColumn(
                         new ExpressionNode.Cast(arguments.get(1), SqlType.TEXT),
@@ -171,26 +172,11 @@ final class DataStatementPlanner {
     }
 
     private Plan createPlan(Relation relation, List<Expression> outputs) {
-        Plan plan = new Optimizer(context.getPlanning()).createPlan(relation, outputs);
-        collectSettingNames(plan);
-        return plan;
-    }
-
-    private Plan collectSettingNames(Plan plan) {
-        return Plans.mapNode(plan, this::collectSettingNames, this::addSettingNames);
+        return new Optimizer(context.getPlanning()).createPlan(relation, outputs);
     }
 
     private @Nullable Expression bindTimestamp(@Nullable ExpressionNode node, String construct) {
-        return node == null ? null : bindScalar(node, SqlType.INT8, construct);
-    }
-
-    private Expression bindScalar(ExpressionNode node, SqlType type, String construct) {
-        return addSettingNames(binder.bindScalar(node, type, construct));
-    }
-
-    private Expression addSettingNames(Expression expression) {
-        settingNames.addAll(Expressions.collectSettings(expression));
-        return expression;
+        return node == null ? null : binder.bindScalar(node, SqlType.INT8, construct);
     }
 
     private static List<ResultColumn> describeColumns(BoundQuery query) {

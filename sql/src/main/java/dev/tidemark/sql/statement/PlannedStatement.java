@@ -3,6 +3,7 @@ package dev.tidemark.sql.statement;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ResultColumn;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameterTypes the declared or inferred type of every parameter
  * @param columns the columns of the rows that the client receives, or null if the statement returns no rows
- * @param settingNames the session settings that its expressions read, to be passed in the statement context. The name {@code *} stands for all settings.
+ * @param namedColumns for each table and view that its FROM clauses name, the positions of the table columns that it names
+ * @param dependsOnCatalog whether another catalog could give it another meaning
  */
 public record PlannedStatement(
         Action action,
         List<SqlType> parameterTypes,
         @Nullable List<ResultColumn> columns,
-        Set<String> settingNames) {}
+        Map<Integer, Set<Integer>> namedColumns,
+        boolean dependsOnCatalog) {
+    /** Creates a statement that names no relation when it is planned. */
+    public PlannedStatement(Action action, List<SqlType> parameterTypes, @Nullable List<ResultColumn> columns) {
+        this(action, parameterTypes, columns, Map.of(), false);
+    }
+}

@@ -17,14 +17,11 @@ import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Binds and optimizes statements. It is immutable, so any thread may call it. Equal inputs give equal plans. */
 public final class Planner {
-    /** DDL is bound only when it is applied, so it may read any setting. */
-    private static final Set<String> DDL_SETTING_NAMES = Set.of("*", "timezone", "session_authorization");
 
     private final SystemCatalog systemCatalog;
     private final DdlPlanner ddlPlanner;
@@ -44,10 +41,9 @@ public final class Planner {
         return switch (statement.node()) {
             case DataStatement data -> new DataStatementPlanner(context).planStatement(data);
             case Definition definition ->
-                new PlannedStatement(
-                        ddlPlanner.planDefinition(definition), context.getParameterTypes(), null, DDL_SETTING_NAMES);
+                new PlannedStatement(ddlPlanner.planDefinition(definition), context.getParameterTypes(), null);
             case SessionCommand command ->
-                new PlannedStatement(new Action.Session(command), context.getParameterTypes(), null, Set.of());
+                new PlannedStatement(new Action.Session(command), context.getParameterTypes(), null);
         };
     }
 

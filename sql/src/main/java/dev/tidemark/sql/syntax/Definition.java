@@ -79,8 +79,8 @@ public sealed interface Definition extends StatementNode {
     }
 
     /** A column that takes its values from a sequence. It refuses explicit values if {@code generatedAlways}. */
-    record Identity(boolean generatedAlways, long start, long increment) {
-        public static final Identity SERIAL = new Identity(false, 1, 1);
+    record Identity(boolean generatedAlways, boolean serial, long start, long increment) {
+        public static final Identity SERIAL = new Identity(false, true, 1, 1);
     }
 
     record ColumnSpecification(
@@ -106,7 +106,7 @@ public sealed interface Definition extends StatementNode {
 
     record DropConstraint(String name, boolean ifExists) implements Alteration {}
 
-    record DropColumn(String name, boolean ifExists) implements Alteration {}
+    record DropColumn(String name, boolean ifExists, boolean cascade) implements Alteration {}
 
     record SetType(String columnName, SqlType type) implements Alteration {}
 

@@ -43,7 +43,18 @@ public sealed interface SessionCommand extends StatementNode {
     /** A null {@code name} stands for ALL. */
     record Close(@Nullable String name) implements SessionCommand {}
 
-    /** UNLISTEN, ANALYZE or VACUUM, which have nothing to do. */
+    /**
+     * REFRESH, COMMENT, ANALYZE or VACUUM, which only check that their objects exist.
+     *
+     * @param kind the required kind of {@code relations}, or null for any
+     * @param columnName a column that each of them must have
+     */
+    record CheckRelations(
+            List<QualifiedName> relations,
+            Definition.@Nullable ObjectKind kind,
+            @Nullable String columnName) implements SessionCommand {}
+
+    /** UNLISTEN or SET CONSTRAINTS, which have nothing to do. */
     record NoOperation() implements SessionCommand {}
 
     /** The modes that a statement names; the others are null. {@code isolationLevel} is in lower case, such as {@code read committed}. */

@@ -39,6 +39,7 @@ final class FragmentPlanner {
 
     /** Returns the finishing plan of the view. The settings of {@code context}, such as the time zone, become fixed. */
     Plan planView(StatementContext context) {
+        Plans.checkIndependentOfTime(view.plan(), "a materialized view");
         Plan definition = bindSettings(view.plan(), context);
         return !view.resultTable() && KeyJoins.isKeyJoin(definition, catalog) ? definition : splitOutput(definition);
     }
@@ -47,14 +48,10 @@ final class FragmentPlanner {
         if (plan instanceof Plan.SystemScan || plan instanceof Plan.Ordinal) {
             throw SqlException.createUnsupported("a materialized view of a system relation or a volatile function");
         }
-        return Plans.mapNode(plan, input -> bindSettings(input, context), expression -> {
-            // A setting has its name as an argument; the start time, the seed and parameters have none.
-            if (Expressions.containsNode(
-                    expression, node -> Expressions.getChildren(node).isEmpty() && Expressions.needsContext(node))) {
-                throw SqlException.createUnsupported("a materialized view that depends on now() or random values");
-            }
-            return Expressions.bindContext(expression, context);
-        });
+        return Plans.mapNode(
+                plan,
+                input -> bindSettings(input, context),
+                expression -> Expressions.bindContext(expression, context));
     }
 
     /** Stores the rows of {@code plan}, unless computing them from its stored inputs costs no more than reading them would. */

@@ -7,6 +7,7 @@ import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expression.Parameter;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannedStatement;
 import dev.tidemark.sql.statement.PlannerFixture;
@@ -34,9 +35,10 @@ class BinderTest {
 
     @Test
     void reportsTheSettingsThatAStatementReadsAndChanges() {
-        assertThat(fixture.planStatement("SELECT 1 FROM holds WHERE created_at::date = '2027-01-01'")
-                        .settingNames())
-                .containsExactly("timezone");
+        Action.Query query =
+                (Action.Query) fixture.planStatement("SELECT 1 FROM holds WHERE created_at::date = '2027-01-01'")
+                        .action();
+        assertThat(Plans.collectSettings(query.plan().source())).containsExactly("timezone");
         PlannedStatement statement = fixture.planStatement("SELECT set_config('tidemark.request_id', $1, false)");
         assertThat(statement.columns()).containsExactly(new ResultColumn("set_config", SqlType.TEXT));
         assertThat(((Action.Query) statement.action()).settingChanges())

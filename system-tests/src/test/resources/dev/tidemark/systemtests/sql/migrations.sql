@@ -53,3 +53,37 @@ SET TIME ZONE INTERVAL '+02:30' HOUR TO MINUTE
 SELECT timestamptz '2027-01-01 00:00+00'::text
 SET TIME ZONE INTERVAL '-08:00' HOUR TO MINUTE
 SELECT timestamptz '2027-01-01 00:00+00'::text
+CREATE TABLE tariffs (id int PRIMARY KEY, rate numeric(4, 1) DEFAULT 2.47, share numeric(4, 1) DEFAULT 1.0 / 8, fixed numeric(4, 1) DEFAULT 2.47::numeric(4, 1), opens time(0) DEFAULT '06:00:00.7', quota smallint DEFAULT 70000, code varchar(1) DEFAULT 'a  ')
+INSERT INTO tariffs (id) VALUES (1)
+INSERT INTO tariffs (id, quota) VALUES (1, 1) RETURNING *
+ALTER TABLE tariffs ALTER rate TYPE numeric, ALTER share TYPE numeric, ALTER fixed TYPE numeric, ALTER opens TYPE time, ALTER quota TYPE int, ALTER code TYPE text
+INSERT INTO tariffs (id) VALUES (2) RETURNING *
+CREATE TABLE seals (id int, tag text UNIQUE, batch int, number serial, sealed_at timestamptz DEFAULT 'now')
+ALTER TABLE seals ADD PRIMARY KEY (id)
+CREATE UNIQUE INDEX one_per_batch ON seals (batch)
+DROP INDEX seals_tag_key
+DROP INDEX seals_pkey CASCADE
+ALTER TABLE seals DROP CONSTRAINT one_per_batch
+DROP INDEX one_per_batch
+INSERT INTO seals (id, tag, batch) VALUES (1, 'a', 1)
+INSERT INTO seals (id, tag, batch) VALUES (2, 'b', 1)
+SELECT count(DISTINCT sealed_at) FROM seals
+ALTER TABLE seals DROP CONSTRAINT seals_tag_key, ADD CONSTRAINT seals_tag_key UNIQUE (tag)
+ALTER TABLE seals ADD CONSTRAINT seals_tag_key UNIQUE (tag), DROP CONSTRAINT seals_tag_key
+ALTER TABLE seals DROP CONSTRAINT seals_tag_key, ADD CONSTRAINT seals_tag_key UNIQUE (batch)
+INSERT INTO seals (id, tag) VALUES (3, 'a')
+ALTER TABLE seals ALTER number SET DEFAULT 50, ALTER number DROP DEFAULT, ADD UNIQUE (spare), ADD spare int
+INSERT INTO seals (id) VALUES (4) RETURNING number
+CREATE VIEW free_batch AS SELECT 2 AS batch WHERE 2 NOT IN (SELECT batch FROM seals ORDER BY batch LIMIT 2)
+CREATE VIEW free_batch_count AS SELECT count(*) FROM free_batch
+CREATE VIEW seal_pairs AS SELECT count(*) FROM seals a JOIN seals b USING (tag)
+ALTER TABLE seals DROP spare, ALTER number TYPE bigint, ALTER number DROP NOT NULL
+SELECT * FROM free_batch_count
+ALTER TABLE seals DROP tag
+ALTER TABLE seals DROP batch CASCADE
+SELECT * FROM free_batch_count
+SELECT * FROM seal_pairs
+REFRESH MATERIALIZED VIEW missing
+ANALYZE seals, missing
+COMMENT ON TABLE seal_pairs IS 'a view'
+COMMENT ON COLUMN public.seals.batch IS 'dropped'

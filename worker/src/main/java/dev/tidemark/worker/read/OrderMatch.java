@@ -73,6 +73,6 @@ record OrderMatch(List<Integer> fixedColumns, List<SortKey> orderPrefix, long li
         return key.column() == keyColumn
                 && key.descending() == firstKey.descending()
                 && (key.nullsFirst() == key.descending()
-                        || table.columns().get(keyColumn).notNull());
+                        || table.columns().get(keyColumn).isNeverNull());
     }
 }

@@ -1,0 +1,41 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.syntax.QualifiedName;
+import dev.tidemark.sql.syntax.SessionCommand;
+
+/** Resolves the names in the statements that have no effect, so that a misspelled one is an error. */
+public final class RelationChecks {
+    private RelationChecks() {}
+
+    public static void checkRelations(Catalog catalog, SessionCommand.CheckRelations command) {
+        CatalogEditor editor = new CatalogEditor(catalog);
+        for (QualifiedName name : command.relations()) {
+            CatalogEditor.NamedRelation relation =
+                    name.canResolveIn(QualifiedName.PUBLIC_SCHEMA) ? editor.findRelation(name.name()) : null;
+            if (relation == null) {
+                throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+            }
+            if (command.kind() != null && command.kind() != relation.kind()) {
+                throw new SqlException(
+                        SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not of the kind " + command.kind());
+            }
+            if (command.columnName() instanceof String columnName
+                    && !hasColumn(catalog, relation.ownerId(), columnName)) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"" + columnName + "\" of relation \"" + name + "\" does not exist");
+            }
+        }
+    }
+
+    private static boolean hasColumn(Catalog catalog, int relationId, String name) {
+        return catalog.views().get(relationId) instanceof ViewDefinition view
+                ? view.columnNames().contains(name)
+                : RelationNames.findColumn(catalog.getTable(relationId), name) >= 0;
+    }
+}

@@ -1,0 +1,183 @@
+package dev.tidemark.systemtests.sql;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs statements across changes of the catalog: cached plans, reads of the past, and other gateways. */
+class CatalogChangeTest extends ThreeNodeFixture {
+    private static final int ROUND_COUNT = 10;
+
+    @AutoClose
+    private Connection session;
+
+    @AutoClose
+    private Connection migrator;
+
+    @BeforeAll
+    void openConnections() throws SQLException {
+        session = cluster.connect(1);
+        migrator = cluster.connect(2);
+    }
+
+    @Test
+    void replannedStatementsReadTheSettingsOfTheirSession() throws SQLException {
+        try (Connection zoned = cluster.connect(1)) {
+            executeAll(
+                    zoned,
+                    "CREATE TABLE departures (id int PRIMARY KEY, due timestamptz, site text)",
+                    "SET TimeZone = 'America/Lima'",
+                    "SET app.site = 'north'",
+                    "PREPARE depart AS INSERT INTO departures (id, due) VALUES ($1, '2025-02-03 10:00')");
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                executeAll(
+                        migrator,
+                        "ALTER TABLE departures ALTER site "
+                                + (round % 2 == 0 ? "SET DEFAULT current_setting('app.site', true)" : "DROP DEFAULT"));
+                executeAll(
+                        zoned, "INSERT INTO departures (id, due) VALUES (" + (100 + round) + ", '2025-02-03 10:00')");
+                executeAll(
+                        migrator,
+                        "COMMENT ON TABLE departures IS NULL",
+                        "CREATE VIEW unrelated_" + round + " AS SELECT 1");
+                executeAll(zoned, "EXECUTE depart (" + round + ")");
+            }
+            assertThat(readLong(zoned, "SELECT count(*) FROM departures WHERE due = '2025-02-03 15:00Z'"))
+                    .isEqualTo(2 * ROUND_COUNT);
+            assertThat(readLong(
+                            zoned,
+                            "SELECT count(*) FROM departures WHERE (id % 2 = 0) = (site IS NOT DISTINCT FROM 'north')"))
+                    .isEqualTo(2 * ROUND_COUNT);
+        }
+    }
+
+    @Test
+    void statementsThatReadNoTableSeeTheLatestCatalog() throws SQLException {
+        executeAll(session, "CREATE VIEW revision AS SELECT -1 AS number");
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            String replacement = "CREATE OR REPLACE VIEW revision AS SELECT ";
+            executeAll(migrator, replacement + round + " AS number");
+            assertThat(readLong(session, "SELECT number FROM revision")).isEqualTo(round);
+            executeAll(migrator, replacement + (100 + round) + " AS number");
+            assertThat(listRows(session, "SUBSCRIBE revision").getFirst().getLast())
+                    .isEqualTo(Integer.toString(100 + round));
+            executeAll(migrator, "CREATE VIEW marker_" + round + " AS SELECT 1");
+            assertThat(readLong(session, "SELECT count(to_regclass('marker_" + round + "'))"))
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void pastRowsNeedNotSatisfyLaterConstraints() throws SQLException {
+        executeAll(
+                session,
+                "CREATE TABLE gates (id int PRIMARY KEY, lane int)",
+                "CREATE INDEX ON gates (lane)",
+                "INSERT INTO gates SELECT n, nullif(n / 2, 20) FROM generate_series(1, 40) n");
+        long timestamp = readLatestTimestamp(session);
+        String missingLane = "SELECT count(*) FROM (VALUES (99)) v (lane) WHERE lane NOT IN (SELECT lane FROM gates)";
+        executeAll(session, "BEGIN", "SELECT count(*) FROM gates");
+        executeAll(
+                migrator,
+                "UPDATE gates SET lane = id",
+                "ALTER TABLE gates ALTER lane SET NOT NULL, ADD UNIQUE (lane)",
+                "CREATE VIEW missing_lane AS " + missingLane);
+        assertThat(readLong(session, "SELECT * FROM missing_lane")).isZero();
+        executeAll(session, "COMMIT");
+        assertThat(readLong(session, missingLane)).isOne();
+        assertThat(readLong(session, missingLane + " AS OF " + timestamp)).isZero();
+        assertThat(readLong(session, "SELECT id FROM gates ORDER BY lane NULLS FIRST LIMIT 1 AS OF " + timestamp))
+                .isEqualTo(40);
+        assertThat(readLong(session, "SELECT count(*) FROM gates WHERE lane = 3 AS OF " + timestamp))
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP TABLE bays CASCADE; CREATE TABLE bays (id int PRIMARY KEY, width int) | bays
+            ALTER TABLE bays DROP width, ADD width int                                 | bays
+            ALTER TABLE bays RENAME width TO depth; ALTER TABLE bays RENAME id TO width | bays
+            CREATE OR REPLACE VIEW bay_widths AS SELECT id + 1 AS width FROM bays       | bay_widths
+            """)
+    void pastIsNotReadThroughReusedNames(String change, String relation) throws SQLException {
+        executeAll(
+                session,
+                "DROP TABLE IF EXISTS bays CASCADE",
+                "CREATE TABLE bays (id int PRIMARY KEY, width int)",
+                "CREATE VIEW bay_widths AS SELECT id AS width FROM bays",
+                "INSERT INTO bays VALUES (4, 4)");
+        String query = "SELECT width FROM " + relation;
+        String asOf = " AS OF " + readLatestTimestamp(session);
+        executeAll(migrator, "ALTER TABLE bays ADD note text");
+        assertThat(readLong(session, query + asOf)).isEqualTo(4);
+        executeAll(migrator, change);
+        assertFails(query + asOf, "72000");
+        assertFails("SUBSCRIBE (" + query + ")" + asOf, "72000");
+        assertThat(listRows(session, query + " AS OF " + readLatestTimestamp(session)))
+                .isEqualTo(listRows(session, query));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"now() > due", "due > 'today'", "current_date > due", "random() < 0.5"})
+    void subscriptionMayNotDependOnTime(String condition) throws SQLException {
+        executeAll(session, "CREATE TABLE IF NOT EXISTS slots (due timestamptz)");
+        assertFails(
+                "SUBSCRIBE (SELECT * FROM slots WHERE " + condition + ") UP TO "
+                        + (readLatestTimestamp(session) + 1_000_000),
+                "0A000");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE yards DROP area                               | 42703
+            ALTER TABLE yards ALTER area TYPE bigint                  | 40001
+            ALTER TABLE yards ALTER area DROP NOT NULL                | 40001
+            CREATE OR REPLACE VIEW yard_ids AS SELECT 0 AS id         | 40001
+            DROP VIEW yard_ids                                        | 42P01
+            """)
+    void subscriptionEndsWhenItsDefinitionsChange(String change, String sqlState) throws SQLException {
+        executeAll(
+                session,
+                "DROP TABLE IF EXISTS yards CASCADE",
+                "DROP VIEW IF EXISTS yard_ids",
+                "CREATE TABLE yards (id int PRIMARY KEY, area int NOT NULL, note text)",
+                "CREATE VIEW yard_ids AS SELECT id FROM yards",
+                "INSERT INTO yards VALUES (1, 1)");
+        try (Connection subscriber = cluster.connect(3);
+                Statement statement = subscriber.createStatement()) {
+            subscriber.setAutoCommit(false);
+            statement.setFetchSize(1);
+            ResultSet rows = statement.executeQuery("SUBSCRIBE (SELECT area FROM yards JOIN yard_ids USING (id))");
+            assertThat(rows.next()).isTrue();
+            executeAll(migrator, "ALTER TABLE yards DROP note", "INSERT INTO yards VALUES (2, 2)");
+            assertThat(rows.next()).isTrue();
+            executeAll(migrator, change, "DELETE FROM yards");
+            assertThatThrownBy(rows::next)
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            error -> assertThat(error.getSQLState()).isEqualTo(sqlState));
+        }
+    }
+
+    private void assertFails(String sql, String sqlState) {
+        assertThatThrownBy(() -> listRows(session, sql))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo(sqlState));
+    }
+}
