@@ -23,8 +23,8 @@ final class LeaderMonitor {
     static final int SILENCE_MILLIS = 80;
 
     /** Carries the term that its sender has stopped leading. It gets through if only the sender's inbound link is cut. */
-    private static final Endpoint<Long, Empty> RESIGNATION =
-            Endpoint.of("log.resign", Lane.CONTROL, Long.class, Empty.class);
+    private static final Endpoint<Long, Empty> STEP_DOWN =
+            Endpoint.of("log.stepDown", Lane.CONTROL, Long.class, Empty.class);
 
     private final Transport transport;
     private final AtomicBoolean isProbing = new AtomicBoolean();
@@ -35,7 +35,7 @@ final class LeaderMonitor {
 
     LeaderMonitor(Transport transport) {
         this.transport = transport;
-        transport.register(RESIGNATION, term -> {
+        transport.register(STEP_DOWN, term -> {
             Contact contact = lastContact;
             if (contact != null && contact.term() == term) {
                 finalContact = contact;
@@ -58,9 +58,9 @@ final class LeaderMonitor {
         return contact != null && contact.equals(finalContact);
     }
 
-    void announceResignation(long term, Collection<NodeAddress> followers) {
+    void notifyStepDown(long term, Collection<NodeAddress> followers) {
         followers.forEach(
-                follower -> transport.call(follower, RESIGNATION, term, RaftNodeOptions.ELECTION_TIMEOUT_MILLIS));
+                follower -> transport.call(follower, STEP_DOWN, term, RaftNodeOptions.ELECTION_TIMEOUT_MILLIS));
     }
 
     /** Probes a silent leader. The owner calls this periodically. */

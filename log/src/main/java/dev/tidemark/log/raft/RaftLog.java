@@ -16,10 +16,10 @@ import dev.tidemark.log.LogStatus;
 import dev.tidemark.log.ReplicatedLog;
 import dev.tidemark.log.feed.EntryFormat;
 import dev.tidemark.log.feed.FeedServer;
-import dev.tidemark.log.rejoin.Floor;
+import dev.tidemark.log.rejoin.RejoinDecision;
 import dev.tidemark.log.rejoin.RejoinGate;
 import dev.tidemark.log.rejoin.ReplicaReport;
-import dev.tidemark.log.rejoin.Verdict;
+import dev.tidemark.log.rejoin.VoteRestriction;
 import dev.tidemark.log.store.EntryId;
 import dev.tidemark.log.store.Membership;
 import dev.tidemark.log.store.ReplicaState;
@@ -196,12 +196,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         ReplicaStore store = parts.store();
         ReplicaState state = store.getStateFile().getState();
         RaftReplica current = replica;
-        Verdict.Wait objection = parts.gate().findObjection();
+        RejoinDecision.Wait waitDecision = parts.gate().findWaitDecision();
         Membership membership = getMembership();
         return new LogStatus(
                 address,
                 state.clusterId(),
-                getRole(membership, objection != null),
+                getRole(membership, waitDecision != null),
                 state.term(),
                 findLeader(),
                 membership.replicas(),
@@ -209,8 +209,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 store.getLastEntry().index(),
                 current == null ? 0 : current.getStateMachine().getLastTimestamp(),
                 store.getLog().getSizeBytes(),
-                objection == null ? List.of() : objection.nodes(),
-                objection == null ? null : objection.reason());
+                waitDecision == null ? List.of() : waitDecision.nodes(),
+                waitDecision == null ? null : waitDecision.reason());
     }
 
     /** Transfers leadership, if this replica has it, and stops. Blocks, and needs the transport to be still running. */
@@ -237,12 +237,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
 
     /** Publishes the replica before it starts, because a sole replica starts leading within that call. */
-    private String startReplica(Floor floor) {
-        RaftReplica created = new RaftReplica(parts, floor);
+    private String startReplica(VoteRestriction restriction) {
+        RaftReplica created = new RaftReplica(parts, restriction);
         replica = created;
         created.start();
         isServingPeers = true;
-        return floor.clusterId();
+        return restriction.clusterId();
     }
 
     private void registerEndpoints() {
@@ -259,7 +259,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         transport.register(
                 LeadershipConfirmer.ENDPOINT,
                 request -> servePeer(current -> CompletableFuture.completedFuture(current.confirmTerm(request))));
-        transport.register(Floor.COMMIT_BARRIER, request -> callReplica(RaftReplica::commitBarrier));
+        transport.register(VoteRestriction.COMMIT_BARRIER, request -> callReplica(RaftReplica::commitBarrier));
         transport.register(ReplicaReport.ENDPOINT, request -> CompletableFuture.completedFuture(createReport()));
         transport.register(LogStatus.ENDPOINT, request -> CompletableFuture.completedFuture(getStatus()));
         transport.register(LeaderClaim.ENDPOINT, request -> {
@@ -311,14 +311,14 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 parts.store().findMembership(), new Membership(parts.options().initialReplicas(), List.of()));
     }
 
-    private LogStatus.Role getRole(Membership membership, boolean hasObjection) {
+    private LogStatus.Role getRole(Membership membership, boolean isWaiting) {
         if (clusterId.isCompletedExceptionally()) {
             return LogStatus.Role.REFUSED;
         }
         if (findLeadership() != null) {
             return LogStatus.Role.LEADER;
         }
-        if (hasObjection) {
+        if (isWaiting) {
             return LogStatus.Role.WAITING;
         }
         if (!membership.listMembers().contains(address)) {

@@ -16,7 +16,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.feed.EntryFormat;
-import dev.tidemark.log.rejoin.Floor;
+import dev.tidemark.log.rejoin.VoteRestriction;
 import dev.tidemark.log.store.EntryId;
 import dev.tidemark.log.store.Membership;
 import dev.tidemark.log.store.ReplicaStore;
@@ -44,7 +44,7 @@ final class RaftReplica implements AutoCloseable {
     private static final Duration TRANSFER_CHECK_INTERVAL = Duration.ofMillis(5);
 
     private final RaftLog.Parts parts;
-    private final Floor floor;
+    private final VoteRestriction restriction;
     private final NodeAddress address;
     private final NodeImpl node;
     private final RaftStateMachine stateMachine;
@@ -56,12 +56,12 @@ final class RaftReplica implements AutoCloseable {
     private final PauseDetector pauseDetector = new PauseDetector();
     private final Timer commitTimer;
 
-    RaftReplica(RaftLog.Parts parts, Floor floor) {
+    RaftReplica(RaftLog.Parts parts, VoteRestriction restriction) {
         this.parts = parts;
-        this.floor = floor;
+        this.restriction = restriction;
         Transport transport = parts.transport();
         address = transport.getLocalAddress();
-        node = new NodeImpl("tidemark-" + floor.clusterId(), RaftConversions.toPeer(address));
+        node = new NodeImpl("tidemark-" + restriction.clusterId(), RaftConversions.toPeer(address));
         stateMachine = new RaftStateMachine(
                 node,
                 parts.stateMachine(),
@@ -93,8 +93,8 @@ final class RaftReplica implements AutoCloseable {
         options.getRaftOptions().setMaxLogsInMemoryBytes(maxMemoryBytes);
         options.setFsm(stateMachine);
         options.setSnapshotIntervalSecs(parts.options().snapshotIntervalSeconds());
-        options.setInitialConf(
-                new Configuration(RaftConversions.toPeers(floor.membership().replicas())));
+        options.setInitialConf(new Configuration(
+                RaftConversions.toPeers(restriction.membership().replicas())));
         RaftTaskPool.registerGroup(node.getGroupId());
         NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
         Verify.verify(node.init(options), "JRaft cannot start on %s; its log messages give the cause", address);
@@ -124,7 +124,7 @@ final class RaftReplica implements AutoCloseable {
         return proposeEntry(term, EntryFormat.encodeEntry(entry)).getResult();
     }
 
-    CompletableFuture<Floor> commitBarrier() {
+    CompletableFuture<VoteRestriction> commitBarrier() {
         Leadership leadership = stateMachine.findLeadership();
         if (leadership == null || applyWaiters.getInFlightCount() >= MAX_IN_FLIGHT_COUNT) {
             return CompletableFuture.failedFuture(Leadership.createNotLeaderError(address));
@@ -132,8 +132,8 @@ final class RaftReplica implements AutoCloseable {
         Proposal barrier = proposeEntry(leadership.term(), Bytes.EMPTY.getArray());
         return barrier.getResult().thenApply(result -> {
             requireLeader(result instanceof AppendResult.Committed);
-            return new Floor(
-                    floor.clusterId(),
+            return new VoteRestriction(
+                    restriction.clusterId(),
                     leadership.term(),
                     new EntryId(leadership.term(), barrier.getIndex()),
                     new Membership(leadership.replicas(), List.of()));

@@ -140,7 +140,7 @@ final class RaftStateMachine extends StateMachineAdapter {
             leadership = null;
             LOGGER.info("no longer leading term {}: {}", ended.term(), reason.getErrorMsg());
             if (reason.getRaftError() == RaftError.ERAFTTIMEDOUT) {
-                leaderMonitor.announceResignation(ended.term(), ended.listFollowers());
+                leaderMonitor.notifyStepDown(ended.term(), ended.listFollowers());
             }
             runOrHalt(stateMachine::stopLeading);
         }

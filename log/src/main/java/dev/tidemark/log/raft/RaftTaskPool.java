@@ -15,7 +15,9 @@ import java.util.concurrent.TimeUnit;
  * the same order as a step-down does.
  */
 final class RaftTaskPool extends ThreadPoolExecutor {
-    private static final String APPEND_THREAD_PREFIX = "JRaft-NodeImpl-Disruptor";
+    /** The name that JRaft 1.4.1 gives its append thread, which {@code RaftLogTest} pins. */
+    static final String APPEND_THREAD_PREFIX = "JRaft-NodeImpl-Disruptor";
+
     private static final int MAX_THREAD_COUNT = 256;
     private static final long KEEP_ALIVE_SECONDS = 30;
     private static final RaftTaskPool INSTANCE = new RaftTaskPool();

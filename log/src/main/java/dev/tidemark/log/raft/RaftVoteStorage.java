@@ -47,7 +47,7 @@ final class RaftVoteStorage implements RaftMetaStorage {
         return setTermAndVotedFor(getTerm(), peer);
     }
 
-    /** Refuses the replica's vote for itself while it is behind its floor, which makes JRaft abandon the candidacy. */
+    /** Refuses the replica's vote for itself while it is behind its restriction, which makes JRaft abandon the candidacy. */
     @Override
     public boolean setTermAndVotedFor(long term, PeerId peer) {
         NodeAddress vote = peer.isEmpty() ? null : RaftConversions.toAddress(peer.toString());

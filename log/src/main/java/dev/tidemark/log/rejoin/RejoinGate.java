@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Obtains a {@link Floor} for a restarted replica, from the leader if there is one and otherwise by the {@link
- * RejoinRule}, and watches the replica until its log reaches the floor. It polls the peers on its own thread, which ends
+ * Obtains a {@link VoteRestriction} for a restarted replica, from the leader if there is one and otherwise by the {@link
+ * RejoinRule}, and watches the replica until its log reaches the restriction. It polls the peers on its own thread, which ends
  * then. Any thread may call any method.
  */
 public final class RejoinGate implements AutoCloseable {
@@ -38,12 +38,13 @@ public final class RejoinGate implements AutoCloseable {
     private final ReplicaStore store;
     private final Supplier<ReplicaReport> localReport;
     private final Set<NodeAddress> knownNodes;
-    private final CompletableFuture<Floor> admission = new CompletableFuture<>();
+    private final CompletableFuture<VoteRestriction> admission = new CompletableFuture<>();
     private final CountDownLatch closeSignal = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().name("log-rejoin").daemon().unstarted(this::runRounds);
     private volatile @Nullable EntryId floorEntry;
-    private volatile Verdict.@Nullable Wait objection = new Verdict.Wait(List.of(), "contacting the other replicas");
+    private volatile RejoinDecision.@Nullable Wait waitDecision =
+            new RejoinDecision.Wait(List.of(), "contacting the other replicas");
     private volatile boolean isOverridden;
     private volatile boolean hasCaughtUp;
     private int unchangedRoundCount;
@@ -63,15 +64,15 @@ public final class RejoinGate implements AutoCloseable {
         thread.start();
     }
 
-    /** Completes on the gate's thread once the floor's term is durable, or fails if the replica is refused. */
-    public CompletableFuture<Floor> getAdmission() {
+    /** Completes on the gate's thread once the restriction's term is durable, or fails if the replica is refused. */
+    public CompletableFuture<VoteRestriction> getAdmission() {
         return admission;
     }
 
     /** Returns whether this replica may vote for a candidate, itself included, whose log ends at {@code lastEntry}. */
     public boolean permitsVoteFor(EntryId lastEntry) {
-        EntryId floor = floorEntry;
-        return floor != null && lastEntry.isAtLeast(floor);
+        EntryId restriction = floorEntry;
+        return restriction != null && lastEntry.isAtLeast(restriction);
     }
 
     public boolean hasCaughtUp() {
@@ -79,8 +80,8 @@ public final class RejoinGate implements AutoCloseable {
     }
 
     /** Returns why the replica cannot make progress, or null. */
-    public Verdict.@Nullable Wait findObjection() {
-        return objection;
+    public RejoinDecision.@Nullable Wait findWaitDecision() {
+        return waitDecision;
     }
 
     /** Accepts the loss of whatever only the absent or lost disks hold. It has no effect on a replica that has caught up. */
@@ -117,51 +118,51 @@ public final class RejoinGate implements AutoCloseable {
         RejoinRule rule = new RejoinRule(local, collectReports(local));
         NodeAddress leader = rule.findLeader();
         if (leader != null && admission.isDone()) {
-            objection = null;
+            waitDecision = null;
             return;
         }
-        Verdict verdict = Optional.ofNullable(leader)
-                .flatMap(node -> callPeer(node, Floor.COMMIT_BARRIER, BARRIER_TIMEOUT_MILLIS)
+        RejoinDecision decision = Optional.ofNullable(leader)
+                .flatMap(node -> callPeer(node, VoteRestriction.COMMIT_BARRIER, BARRIER_TIMEOUT_MILLIS)
                         .join())
-                .<Verdict>map(Verdict.Admit::new)
-                .orElseGet(() -> rule.decideVerdict(isOverridden));
-        switch (verdict) {
-            case Verdict.Admit(Floor floor) -> applyFloor(floor);
-            case Verdict.Wait wait -> recordObjection(wait);
-            case Verdict.Refuse(String reason) -> {
+                .<RejoinDecision>map(RejoinDecision.Admit::new)
+                .orElseGet(() -> rule.decideDecision(isOverridden));
+        switch (decision) {
+            case RejoinDecision.Admit(VoteRestriction restriction) -> applyRestriction(restriction);
+            case RejoinDecision.Wait wait -> recordObjection(wait);
+            case RejoinDecision.Refuse(String reason) -> {
                 LOGGER.error("refusing to start: {}", reason);
-                objection = new Verdict.Wait(List.of(), reason);
+                waitDecision = new RejoinDecision.Wait(List.of(), reason);
                 admission.completeExceptionally(new IllegalStateException(reason));
             }
         }
     }
 
     /**
-     * Each floor is sufficient by itself, so a later one may lower the entry. That matters if the first floor was an
+     * Each restriction is sufficient by itself, so a later one may lower the entry. That matters if the first restriction was an
      * uncommitted entry that a crash has since removed from every log.
      */
-    private void applyFloor(Floor floor) {
+    private void applyRestriction(VoteRestriction restriction) {
         EntryId previous = floorEntry;
-        floorEntry = previous == null ? floor.entry() : Comparators.min(previous, floor.entry());
-        objection = null;
+        floorEntry = previous == null ? restriction.entry() : Comparators.min(previous, restriction.entry());
+        waitDecision = null;
         if (previous == null) {
-            LOGGER.info("{} rejoins under {}", transport.getLocalAddress(), floor);
+            LOGGER.info("{} rejoins under {}", transport.getLocalAddress(), restriction);
             store.getStateFile()
                     .updateState(state -> new ReplicaState(
                             state.address(),
-                            floor.clusterId(),
-                            Math.max(state.term(), floor.term()),
+                            restriction.clusterId(),
+                            Math.max(state.term(), restriction.term()),
                             state.address(),
                             state.hasLostData()
                                     || (state.clusterId() == null
-                                            && floor.entry().index() > 0)));
-            admission.complete(floor);
+                                            && restriction.entry().index() > 0)));
+            admission.complete(restriction);
         }
     }
 
-    private void recordObjection(Verdict.Wait wait) {
-        unchangedRoundCount = wait.equals(objection) ? unchangedRoundCount + 1 : 0;
-        objection = wait;
+    private void recordObjection(RejoinDecision.Wait wait) {
+        unchangedRoundCount = wait.equals(waitDecision) ? unchangedRoundCount + 1 : 0;
+        waitDecision = wait;
         if (unchangedRoundCount == ROUNDS_BEFORE_WARNING) {
             LOGGER.warn("log replica {} is waiting: {}", transport.getLocalAddress(), wait.reason());
         }
@@ -172,7 +173,7 @@ public final class RejoinGate implements AutoCloseable {
             store.deleteQuarantinedFiles();
         }
         store.getStateFile().updateState(state -> state.withLostData(false));
-        objection = null;
+        waitDecision = null;
         hasCaughtUp = true;
     }
 

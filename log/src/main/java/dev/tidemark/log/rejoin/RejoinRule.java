@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives a floor without a leader, from the reports of <em>all</em> members.
+ * Derives a restriction without a leader, from the reports of <em>all</em> members.
  *
  * <p>Every committed entry is on a majority of disks, and every vote went to a candidate that stored the term first.
  * So if one disk of each majority is intact, the highest reported term and the most up-to-date reported log cover all
@@ -52,19 +52,19 @@ final class RejoinRule {
     }
 
     /** With {@code isOverridden}, the replicas that responded decide, whatever the absent ones may hold. */
-    Verdict decideVerdict(boolean isOverridden) {
+    RejoinDecision decideDecision(boolean isOverridden) {
         if (foreignReports.size() > reports.size()) {
-            return new Verdict.Refuse("the log directory of " + local.getAddress() + " belongs to cluster "
+            return new RejoinDecision.Refuse("the log directory of " + local.getAddress() + " belongs to cluster "
                     + local.findClusterId() + ", but " + listAddresses(foreignReports.stream()) + " belong to cluster "
                     + foreignReports.getFirst().findClusterId());
         }
         if (listClusterIds().size() > 1) {
-            return new Verdict.Wait(List.of(), "the replicas belong to different clusters: " + listClusterIds());
+            return new RejoinDecision.Wait(List.of(), "the replicas belong to different clusters: " + listClusterIds());
         }
         ReplicaReport newest = Collections.max(reports, Comparator.comparing(ReplicaReport::lastEntry));
-        Verdict.Wait objection = isOverridden ? null : findObjection(newest);
-        if (objection != null) {
-            return objection;
+        RejoinDecision.Wait waitDecision = isOverridden ? null : findWaitDecision(newest);
+        if (waitDecision != null) {
+            return waitDecision;
         }
         // A single replica draws the id of a new cluster, so that all agree on it.
         NodeAddress founder = listAddresses(reports.stream()).stream()
@@ -72,7 +72,7 @@ final class RejoinRule {
                 .min(Comparator.comparing(NodeAddress::toString))
                 .orElse(newest.membership().replicas().getFirst());
         if (listClusterIds().isEmpty() && !founder.equals(local.getAddress())) {
-            return new Verdict.Wait(List.of(founder), founder + " has not created the cluster yet");
+            return new RejoinDecision.Wait(List.of(founder), founder + " has not created the cluster yet");
         }
         String clusterId = listClusterIds().stream()
                 .findAny()
@@ -81,16 +81,16 @@ final class RejoinRule {
                 .mapToLong(report -> report.state().term())
                 .max()
                 .orElseThrow();
-        return new Verdict.Admit(new Floor(
+        return new RejoinDecision.Admit(new VoteRestriction(
                 clusterId, isOverridden ? term + OVERRIDE_TERM_GAP : term, newest.lastEntry(), newest.membership()));
     }
 
-    private Verdict.@Nullable Wait findObjection(ReplicaReport newest) {
+    private RejoinDecision.@Nullable Wait findWaitDecision(ReplicaReport newest) {
         Membership membership = newest.membership();
         List<NodeAddress> absent = new ArrayList<>(membership.listMembers());
         absent.removeAll(listAddresses(reports.stream()));
         if (!absent.isEmpty()) {
-            return new Verdict.Wait(
+            return new RejoinDecision.Wait(
                     absent, "there is no leader, and " + absent + " may hold entries that the other replicas lack");
         }
         boolean isBootstrap = newest.lastEntry().index() == 0
@@ -100,13 +100,13 @@ final class RejoinRule {
                     .filter(report -> !report.membership().listMembers().equals(membership.listMembers())));
             return dissenters.isEmpty()
                     ? null
-                    : new Verdict.Wait(
+                    : new RejoinDecision.Wait(
                             dissenters,
                             "the initial replicas of " + dissenters + " differ from " + membership.replicas());
         }
         List<NodeAddress> lacking = listAddresses(reports.stream().filter(ReplicaReport::lacksData));
         return membership.containsAnyMajority(lacking)
-                ? new Verdict.Wait(
+                ? new RejoinDecision.Wait(
                         lacking,
                         "the disks of " + lacking + " are empty or damaged, and they form a majority, so acknowledged"
                                 + " entries may be lost; restore one of the disks or override the rejoin gate")

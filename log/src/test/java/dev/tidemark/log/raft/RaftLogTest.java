@@ -26,6 +26,15 @@ class RaftLogTest {
     Path directory;
 
     @Test
+    void appendThreadHasTheNameThatTheTaskPoolExpects() {
+        try (LogCluster cluster = new LogCluster(directory, 1).startAll()) {
+            cluster.commitEntries(1, 10);
+            assertThat(Thread.getAllStackTraces().keySet())
+                    .anyMatch(thread -> thread.getName().startsWith(RaftTaskPool.APPEND_THREAD_PREFIX));
+        }
+    }
+
+    @Test
     void replicatesOnlyEntriesWithTheExpectedTermAndTimestamp() {
         try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
             LogEntry first = cluster.commitEntries(1, 10).getFirst();

@@ -12,14 +12,14 @@ import dev.tidemark.transport.Lane;
  * @param term the replica follows no earlier term, and does not vote in this one
  * @param entry the replica votes only for a candidate, itself included, whose log reaches this entry
  */
-public record Floor(String clusterId, long term, EntryId entry, Membership membership) {
+public record VoteRestriction(String clusterId, long term, EntryId entry, Membership membership) {
     /**
-     * Asks the leader to commit a <em>barrier</em>, a new empty entry, and returns the barrier's id as the floor.
+     * Asks the leader to commit a <em>barrier</em>, a new empty entry, and returns the barrier's id as the restriction.
      *
      * <p>The caller takes no part in Raft meanwhile, so a majority of the other replicas stores the barrier. That
      * majority overlaps every quorum that the caller was ever part of. Therefore the leader's log holds all that the
      * caller helped to commit, and no candidate can still win with a vote that the caller has forgotten.
      */
-    public static final Endpoint<Empty, Floor> COMMIT_BARRIER =
-            Endpoint.of("log.commitBarrier", Lane.CONTROL, Empty.class, Floor.class);
+    public static final Endpoint<Empty, VoteRestriction> COMMIT_BARRIER =
+            Endpoint.of("log.commitBarrier", Lane.CONTROL, Empty.class, VoteRestriction.class);
 }
