@@ -65,16 +65,18 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         nodeId = options.nodeId();
         topologyFile = new RecordFile<>(directory.resolve("topology"), Codec.of(Topology.class));
         newestTopology = new AtomicReference<>(readStoredTopology(topologyFile));
-        EntryApplier applier = new EntryApplier(this::updateTopology);
+        BackgroundPools pools = new BackgroundPools(options.threadCount(), options.memoryBytes());
+        EntryApplier applier = new EntryApplier(this::updateTopology, pools.getApplyPool());
         context = new ReplicaContext(
                 directory,
                 transport,
                 feed,
                 applier,
                 new SharedFollower(feed, applier, waiters),
-                new BackgroundPools(options.threadCount(), options.memoryBytes()),
+                pools,
                 this::listPeers);
-        reads = new ReadService(this, waiters, options.threadCount(), meters);
+        reads = new ReadService(
+                this, waiters, BackgroundPools.limitThreadCount(options.threadCount(), options.memoryBytes()), meters);
         checkpointServer = new CheckpointServer(directory.resolve("leases"), this, transport);
     }
 

@@ -36,7 +36,7 @@ public final class Updates {
         if (updates.isEmpty() || !(spec.reduction() instanceof ReadSpec.Accumulate accumulate)) {
             return updates;
         }
-        Accumulator accumulator = new Accumulator(accumulate.accumulation());
+        Accumulator accumulator = new Accumulator(accumulate);
         updates.forEach(update -> accumulator.add(update.row(), update.diff()));
         return accumulator.drain();
     }

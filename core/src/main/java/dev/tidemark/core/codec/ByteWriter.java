@@ -81,6 +81,11 @@ public final class ByteWriter {
         return Arrays.copyOf(array, length);
     }
 
+    /** Discards the bytes after the first {@code maxLength}, if there are any. */
+    public void truncate(int maxLength) {
+        length = Math.min(length, maxLength);
+    }
+
     public void reset() {
         length = 0;
     }

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -9,18 +11,27 @@ import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowSizeLimit;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.view.LinearPlan;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Computes the additive rows that a maintainer adds to one stored copy of a view fragment. Any thread may use it. */
 public final class FragmentChanges {
+    /** The keys leave room for a count of up to 63, which takes two bytes. */
+    private static final int MAX_STORED_KEY_BYTES = Limits.MAX_ROW_BYTES - 2;
+
+    /** The encoding of a value is at most this many times its {@link RowSizeLimit#measureValue size}. */
+    private static final int MAX_ENCODING_FACTOR = 32;
+
     private final ViewFragment fragment;
     private final TableDefinition.Index copy;
     private final Node rows;
@@ -38,6 +49,7 @@ public final class FragmentChanges {
         LinearPlan linear = LinearPlan.collapse(plan);
         // Replicas would count an error in its group, while readers look for errors in one row.
         this.isAccumulatedByReplicas = linear.source() instanceof Plan.Scan
+                && fitsTableRow(linear.outputs().subList(0, fragment.keyWidth()))
                 && Stream.concat(linear.conjuncts().stream(), linear.outputs().stream())
                         .noneMatch(LinearPlan::canFail);
         this.rows = isAccumulatedByReplicas
@@ -72,6 +84,18 @@ public final class FragmentChanges {
                 List.of(retractions, accumulate(rows.start(execution).loadRows(null, timestamp), execution)));
     }
 
+    /** Returns whether {@code keys} repeat no column, and so are about as large as the row that they come from at most. */
+    private static boolean fitsTableRow(List<Expression> keys) {
+        return Set.copyOf(keys).size() == keys.size();
+    }
+
+    private boolean isStorable(Row row) {
+        long byteCount = RowSizeLimit.measureColumns(row, fragment.keyWidth());
+        return byteCount <= MAX_STORED_KEY_BYTES / MAX_ENCODING_FACTOR
+                || (byteCount <= MAX_STORED_KEY_BYTES
+                        && row.slice(0, fragment.keyWidth()).getEncoded().length <= MAX_STORED_KEY_BYTES);
+    }
+
     private UpdateCursor accumulate(UpdateCursor updates, Execution execution) {
         if (isAccumulatedByReplicas) {
             return Cursors.withCloseAction(updates, execution::close);
@@ -81,6 +105,9 @@ public final class FragmentChanges {
         UpdateCursor validRows = execution.mapUpdates(updates, (update, output) -> {
             if (ErrorRows.isError(update.row(), rowTypes.size())) {
                 accumulator.addUngroupedError(ErrorRows.getError(update.row()), update.diff());
+            } else if (!isStorable(update.row())) {
+                // Readers evaluate the definition of a copy that has errors, so they never report this one.
+                accumulator.addUngroupedError(RowSizeLimit.VIEW.createError(), update.diff());
             } else {
                 output.add(update);
             }

@@ -162,7 +162,7 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
                         }
                     });
             return spec.reduction() instanceof ReadSpec.Accumulate reduction
-                    ? new Accumulator(reduction.accumulation()).accumulate(changes)
+                    ? new Accumulator(reduction).accumulate(changes)
                     : changes;
         }
     }

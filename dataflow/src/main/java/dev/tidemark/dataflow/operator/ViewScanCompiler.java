@@ -92,7 +92,8 @@ final class ViewScanCompiler {
         List<Expression> columns =
                 new ArrayList<>(LinearPlan.createColumns(selection.rows().types()));
         columns.add(fragment.keyWidth(), new Expression.Constant(1L, SqlType.INT8));
-        return compiler.compile(new Plan.Project(selection.rows(), columns), keyColumns);
+        return new ViewRowLimitNode(
+                compiler.compile(new Plan.Project(selection.rows(), columns), keyColumns), fragment);
     }
 
     private boolean hasCopyFor(List<Integer> keyColumns) {

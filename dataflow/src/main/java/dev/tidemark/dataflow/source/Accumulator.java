@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Folds updates into the additive rows of an {@link Accumulation}. Not thread-safe.
  *
  * <p>A row whose evaluation fails is counted as an error in its group instead of as a row; a key that cannot be evaluated
- * is NULL. Keys are compared by representation, so {@code 1.0} and {@code 1.00} yield separate additive rows.
+ * or that exceeds the {@link RowSizeLimit} is NULL. Keys are compared by representation, so {@code 1.0} and {@code 1.00} yield separate additive rows.
  */
 public final class Accumulator {
     private static final Pattern QUOTED_TEXT = Pattern.compile("(?s)\".*\"");
@@ -32,6 +32,7 @@ public final class Accumulator {
     /** A larger candidate for an extreme counts as retained, whether or not its group keeps it. */
     private static final int MAX_UNCOUNTED_EXTREME_BYTES = 256;
 
+    private final RowSizeLimit limit;
     private final @Nullable Evaluator filter;
     private final Evaluator[] keys;
     private final Evaluator[] extremes;
@@ -48,8 +49,19 @@ public final class Accumulator {
 
     private @Nullable SqlError rowError;
     private long valueBytes;
+    private long remainingRowBytes;
 
     public Accumulator(Accumulation accumulation) {
+        this(accumulation, RowSizeLimit.QUERY);
+    }
+
+    /** Creates the accumulator that computes what {@code reduction} returns, whether or not a replica stores that. */
+    public Accumulator(ReadSpec.Accumulate reduction) {
+        this(reduction.accumulation(), reduction.stored() == null ? RowSizeLimit.QUERY : RowSizeLimit.VIEW);
+    }
+
+    public Accumulator(Accumulation accumulation, RowSizeLimit limit) {
+        this.limit = limit;
         filter = accumulation.filter() == null ? null : ExpressionCompiler.compile(accumulation.filter());
         int keyWidth = accumulation.keys().size();
         int groupWidth = keyWidth - accumulation.extremeKeyCount();
@@ -101,8 +113,9 @@ public final class Accumulator {
         if (filter != null && !Boolean.TRUE.equals(evaluate(filter, row)) && rowError == null) {
             return;
         }
-        evaluateAll(keys, row, keyValues);
-        evaluateAll(extremes, row, extremeValues);
+        remainingRowBytes = limit.getMaxBytes();
+        evaluateKeys(keys, row, keyValues);
+        evaluateKeys(extremes, row, extremeValues);
         evaluateAll(sums, row, sumValues);
         AccumulatedGroup group = getGroup();
         if (rowError != null) {
@@ -156,6 +169,20 @@ public final class Accumulator {
             }
         }
         return group;
+    }
+
+    private void evaluateKeys(Evaluator[] evaluators, Row row, @Nullable Object[] results) {
+        for (int index = 0; index < evaluators.length; index++) {
+            Object value = evaluate(evaluators[index], row);
+            long byteCount = RowSizeLimit.measureValue(value);
+            if (byteCount <= remainingRowBytes) {
+                remainingRowBytes -= byteCount;
+                results[index] = value;
+            } else {
+                rowError = rowError == null ? limit.createError() : rowError;
+                results[index] = null;
+            }
+        }
     }
 
     private void evaluateAll(Evaluator[] evaluators, Row row, @Nullable Object[] results) {

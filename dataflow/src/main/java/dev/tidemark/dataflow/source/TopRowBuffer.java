@@ -31,7 +31,11 @@ public final class TopRowBuffer {
 
     private long sizeBytes;
 
-    private record Candidate(Row sortKey, Row row) {}
+    private record Candidate(Row sortKey, Row row) {
+        long getByteCount() {
+            return row.getEncoded().length + (sortKey == row ? 0 : RowSizeLimit.measureValue(sortKey));
+        }
+    }
 
     /** {@code filter} is that of the read, and {@code primaryKey} that of its table. */
     public TopRowBuffer(ReadSpec.TopRows top, @Nullable Expression filter, List<Integer> primaryKey) {
@@ -62,7 +66,7 @@ public final class TopRowBuffer {
         }
         if (limit > 0 && (cutoffKey == null || order.compare(sortKey, cutoffKey) < 0)) {
             candidates.add(new Candidate(sortKey, row));
-            sizeBytes += row.getEncoded().length;
+            sizeBytes += candidates.getLast().getByteCount();
             if ((candidates.size() - PRUNE_SLACK_ROWS) / 2 > limit) {
                 pruneCandidates();
             }
@@ -73,7 +77,7 @@ public final class TopRowBuffer {
     private void pruneCandidates() {
         candidates.sort(Comparator.comparing(Candidate::sortKey, order));
         List<Candidate> discarded = candidates.subList((int) limit, candidates.size());
-        discarded.forEach(candidate -> sizeBytes -= candidate.row().getEncoded().length);
+        discarded.forEach(candidate -> sizeBytes -= candidate.getByteCount());
         discarded.clear();
         cutoffKey = candidates.getLast().sortKey();
     }
@@ -82,7 +86,7 @@ public final class TopRowBuffer {
         return candidates.size();
     }
 
-    /** Returns the encoded size of the rows that are kept. */
+    /** Returns the size of the rows that are kept and of their sort keys. */
     public long getSizeBytes() {
         return sizeBytes;
     }

@@ -146,7 +146,7 @@ final class HistoryWindow implements DataSource {
                 .filter(update -> selector.matches(update.row()))
                 .toList());
         return spec.reduction() instanceof ReadSpec.Accumulate reduction
-                ? new Accumulator(reduction.accumulation()).accumulate(selected)
+                ? new Accumulator(reduction).accumulate(selected)
                 : selected;
     }
 }

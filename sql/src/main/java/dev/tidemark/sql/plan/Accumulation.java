@@ -1,7 +1,9 @@
 package dev.tidemark.sql.plan;
 
+import com.google.common.collect.Streams;
 import dev.tidemark.sql.expression.Expression;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,5 +21,10 @@ public record Accumulation(
         @Nullable Expression filter, List<Expression> keys, List<Expression> sums, int extremeKeyCount) {
     public Accumulation(@Nullable Expression filter, List<Expression> keys, List<Expression> sums) {
         this(filter, keys, sums, 0);
+    }
+
+    public List<Expression> listExpressions() {
+        return Streams.concat(Stream.ofNullable(filter), keys.stream(), sums.stream())
+                .toList();
     }
 }

@@ -21,11 +21,16 @@ public final class BackgroundPools implements AutoCloseable {
     /** Sorting chunks takes about this many times their size, with the buffers of one keyspace. */
     private static final int SORT_MEMORY_FACTOR = 3;
 
+    /** The share of the worker's memory for each thread of a pool, which may hold several copies of the largest row. */
+    private static final long THREAD_MEMORY_BYTES = 48 << 20;
+
+    private final ExecutorService apply;
     final ExecutorService staging;
     final ExecutorService checkpoints;
     private final ExecutorService smallMerges;
     private final ExecutorService largeMerges;
     final ExecutorService builds;
+    final ExecutorService catchUps;
     final MergePacer mergePacer;
     private final long memoryBytes;
     private final int chunkMemoryBytes;
@@ -33,17 +38,32 @@ public final class BackgroundPools implements AutoCloseable {
     private final AtomicLong unsortedBytes = new AtomicLong();
     private volatile long memtableLimitBytes = MIN_MEMTABLE_BYTES;
 
-    public BackgroundPools(int threadCount, long memoryBytes) {
+    public BackgroundPools(int processorCount, long memoryBytes) {
+        int threadCount = limitThreadCount(processorCount, memoryBytes);
+        this.apply = Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform().name("worker-apply-", 0).daemon().factory());
         this.staging = createBulkPool("worker-stage-", Math.max(2, threadCount));
         this.checkpoints = Executors.newFixedThreadPool(
                 2, Thread.ofPlatform().name("worker-checkpoint-", 0).daemon().factory());
         this.smallMerges = createBulkPool("worker-small-merge-", Math.max(1, threadCount / 2));
         this.largeMerges = createBulkPool("worker-large-merge-", Math.max(1, threadCount / 3));
         this.builds = createBulkPool("worker-build-", Math.max(1, threadCount / 2));
-        this.mergePacer = new MergePacer(threadCount);
+        this.catchUps = createBulkPool("worker-catch-up-", Math.max(2, threadCount / 3));
+        this.mergePacer = new MergePacer(processorCount);
         this.memoryBytes = memoryBytes;
         this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
         this.chunkMemory = new Semaphore(chunkMemoryBytes);
+    }
+
+    /** Returns how many of {@code processorCount} threads of one pool the worker's {@code memoryBytes} suffice for. */
+    public static int limitThreadCount(int processorCount, long memoryBytes) {
+        return Math.min(processorCount, Math.clamp(memoryBytes / THREAD_MEMORY_BYTES, 2, Integer.MAX_VALUE));
+    }
+
+    /** Returns the threads that apply a large entry to several replicas at once. */
+    public Executor getApplyPool() {
+        return apply;
     }
 
     /** Divides the memory among the replicas. Each may fill one set of memtables while it writes another, and keep half as much in small runs. */
@@ -55,7 +75,8 @@ public final class BackgroundPools implements AutoCloseable {
     /** Waits for the running tasks, so the replicas must be closed first. */
     @Override
     public void close() {
-        List.of(staging, checkpoints, smallMerges, largeMerges, builds).forEach(ExecutorService::close);
+        List.of(apply, staging, checkpoints, smallMerges, largeMerges, builds, catchUps)
+                .forEach(ExecutorService::close);
     }
 
     Executor getMergePool(long inputBytes) {

@@ -1,6 +1,7 @@
 package dev.tidemark.worker.partition;
 
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Layer;
@@ -67,10 +68,11 @@ final class Checkpointer {
                 .sum();
     }
 
-    void recordAppliedBytes(int byteCount) {
+    void recordAppliedBytes(long byteCount) {
         unmeasuredBytes += byteCount;
     }
 
+    /** Records that a staged commit or a catch-up sealed a memtable to add a layer. */
     void recordCommittedStage() {
         committedStageCount++;
     }
@@ -124,9 +126,7 @@ final class Checkpointer {
         List<Run> garbage = tasks.directory().drainGarbage();
         Catalog catalog = tables.getCatalog();
         Map<Integer, SealedKeyspace> keyspaces = new HashMap<>();
-        tables.getKeyspaces()
-                .forEach((id, keyspace) -> keyspaces.put(
-                        id, new SealedKeyspace(keyspace, keyspace.getCompleteSince(), keyspace.sealMemtable())));
+        tables.getKeyspaces().forEach((id, keyspace) -> keyspaces.put(id, sealKeyspace(keyspace)));
         List<CompletableFuture<Manifest.StageEntry>> stageEntries = stages.captureAll();
         lastCheckpoint = tasks.submitTask(tasks.pools().checkpoints, () -> {
             Map<Integer, Manifest.KeyspaceEntry> keyspaceEntries = flushKeyspaces(keyspaces, horizon);
@@ -136,11 +136,17 @@ final class Checkpointer {
                     catalog,
                     horizon,
                     keyspaceEntries,
-                    awaitStages(stageEntries));
+                    awaitStages(stageEntries),
+                    Manifest.CURRENT_VERSION);
             publishManifest(manifest);
             tasks.directory().scheduleDeletion(garbage);
             return manifest;
         });
+    }
+
+    /** Reads the coverage first, so that it never includes a layer that the captured list lacks. */
+    private static SealedKeyspace sealKeyspace(Keyspace keyspace) {
+        return new SealedKeyspace(keyspace, keyspace.getCoverage().getCompleteSince(), keyspace.sealMemtable());
     }
 
     private static List<Manifest.StageEntry> awaitStages(List<CompletableFuture<Manifest.StageEntry>> entries) {
@@ -164,7 +170,7 @@ final class Checkpointer {
                     layers.add(Manifest.LayerEntry.describeLayer(stored));
                 }
             }
-            if (captured.completeSince() != Long.MAX_VALUE) {
+            if (captured.completeSince() != Coverage.NONE) {
                 entries.put(id, new Manifest.KeyspaceEntry(captured.completeSince(), layers));
             }
         });

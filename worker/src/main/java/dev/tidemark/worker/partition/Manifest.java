@@ -21,7 +21,8 @@ import java.util.TreeSet;
 /**
  * A checkpoint: the state of a replica at {@code timestamp}, as lists of run files. Components may only be appended.
  *
- * @param keyspaces by id. Keyspaces that were still building are absent, and are built again.
+ * @param keyspaces by id. Keyspaces that were building or catching up are absent, and are built again.
+ * @param version of the contents of indexes and accumulations; see {@link ManifestUpgrade}
  */
 public record Manifest(
         int partition,
@@ -29,7 +30,10 @@ public record Manifest(
         Catalog catalog,
         Horizon horizon,
         Map<Integer, KeyspaceEntry> keyspaces,
-        List<StageEntry> stages) {
+        List<StageEntry> stages,
+        int version) {
+    static final int CURRENT_VERSION = 1;
+
     private static final String FILE_NAME = "manifest";
 
     /** The layers of a keyspace, newest first. */
@@ -76,7 +80,7 @@ public record Manifest(
     }
 
     static Manifest createEmpty(int partition) {
-        return new Manifest(partition, 0, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of());
+        return new Manifest(partition, 0, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of(), CURRENT_VERSION);
     }
 
     public Set<Long> collectRunIds() {

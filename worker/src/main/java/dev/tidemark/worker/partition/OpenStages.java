@@ -89,7 +89,7 @@ final class OpenStages {
             StoredTable table = tables.findWrittenTable(entry.getKey());
             List<Bytes> chunks = entry.getValue().takeSmallChunks();
             if (table != null && chunks != null) {
-                table.applyChunks(chunks, timestamp);
+                tables.applyChanges(table, table.sumChunks(chunks), timestamp);
                 stage.remove(entry.getKey());
                 byteCount += chunks.stream().mapToInt(Bytes::getLength).sum();
             }

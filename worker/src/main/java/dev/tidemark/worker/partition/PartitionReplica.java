@@ -55,10 +55,11 @@ public final class PartitionReplica implements AutoCloseable {
     public static PartitionReplica open(int partition, Path path, BackgroundPools pools) throws IOException {
         Files.createDirectories(path);
         FileSync.syncPath(Objects.requireNonNull(path.getParent()));
-        Manifest manifest = Objects.requireNonNullElse(Manifest.getFile(path).read(), Manifest.createEmpty(partition));
-        if (manifest.partition() != partition) {
-            throw new CorruptDataException(path, "it holds partition " + manifest.partition());
+        Manifest stored = Objects.requireNonNullElse(Manifest.getFile(path).read(), Manifest.createEmpty(partition));
+        if (stored.partition() != partition) {
+            throw new CorruptDataException(path, "it holds partition " + stored.partition());
         }
+        Manifest manifest = ManifestUpgrade.upgradeManifest(stored, path);
         RunDirectory directory = new RunDirectory(path, manifest.collectRunIds(), pools::getHeapRunLimitBytes);
         try {
             return new PartitionReplica(new ReplicaTasks(directory, pools, new CompletableFuture<>()), manifest);
@@ -147,15 +148,18 @@ public final class PartitionReplica implements AutoCloseable {
         for (ControlRecord record : controlRecords) {
             applyControlRecord(record, entry.lastTimestamp());
         }
+        checkpointer.recordAppliedBytes(tables.finishEntry());
         appliedTimestamp = entry.lastTimestamp();
+        startCatchUps();
     }
 
-    /** Starts a checkpoint if one is due, and applies back pressure. Apply thread only, between entries. */
+    /** Starts the catch-ups and the checkpoint that are due, and applies back pressure. Apply thread only, between entries. */
     public void checkpointIfDue() {
         while (hasCompactionBacklog && !getFailure().isDone()) {
             LockSupport.parkNanos(BACKLOG_POLL_NANOS);
             startCompactions();
         }
+        startCatchUps();
         checkpointer.startIfDue(appliedTimestamp, horizon);
     }
 
@@ -177,20 +181,26 @@ public final class PartitionReplica implements AutoCloseable {
         stages.discardPendingChunks();
     }
 
+    private void startCatchUps() {
+        if (tables.startCatchUps(appliedTimestamp)) {
+            checkpointer.recordCommittedStage();
+        }
+    }
+
     private void startCompactions() {
         try (RunDirectory.Pin pin = getDirectory().tryPin()) {
             if (pin == null) {
                 return;
             }
-            for (Keyspace keyspace : getKeyspaces()) {
+            tables.getKeyspaces().forEach((id, keyspace) -> {
                 if (keyspace.needsUnpacedMerges()) {
                     tasks.pools().mergePacer.suspend();
                 }
-                Keyspace.Compaction compaction = keyspace.planCompaction(horizon);
+                Keyspace.Compaction compaction = keyspace.planCompaction(tables.getHorizon(id, horizon));
                 if (compaction != null) {
                     tasks.executeMerge(compaction);
                 }
-            }
+            });
             hasCompactionBacklog = getKeyspaces().stream().anyMatch(Keyspace::hasCompactionBacklog);
         }
     }
@@ -200,7 +210,7 @@ public final class PartitionReplica implements AutoCloseable {
             case PartitionRecord.Changes changes -> {
                 StoredTable table = tables.findWrittenTable(changes.tableId());
                 if (table != null) {
-                    table.applyChanges(changes.changes(), changes.timestamp());
+                    tables.applyChanges(table, changes.changes(), changes.timestamp());
                 }
             }
             case PartitionRecord.Chunk chunk -> stages.appendChunk(chunk);

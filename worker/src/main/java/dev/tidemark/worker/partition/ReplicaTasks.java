@@ -25,11 +25,13 @@ record ReplicaTasks(RunDirectory directory, BackgroundPools pools, CompletableFu
         submitTask(pool, Executors.callable(task));
     }
 
+    /** Runs {@code task}, which owns every run that it reads, without delaying the deletion of other runs. */
+    void executeWithOwnedRuns(Executor pool, Runnable task) {
+        submitTask(pool, directory.tryPinOwnedRuns(), Executors.callable(task));
+    }
+
     void executeMerge(Keyspace.Compaction merge) {
-        submitTask(
-                pools.getMergePool(merge.inputBytes()),
-                directory.tryPinOwnedRuns(),
-                Executors.callable(() -> merge.run(pools.mergePacer::pause)));
+        executeWithOwnedRuns(pools.getMergePool(merge.inputBytes()), () -> merge.run(pools.mergePacer::pause));
     }
 
     private <T> CompletableFuture<T> submitTask(Executor pool, RunDirectory.@Nullable Pin pin, Callable<T> task) {

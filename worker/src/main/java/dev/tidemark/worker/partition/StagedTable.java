@@ -108,24 +108,36 @@ final class StagedTable {
             return;
         }
         StoredTable target = table;
+        List<DeltaTarget> targets = listPreparedTargets();
         Runnable releaseMemory = tasks.pools().reserveChunkMemory(pendingBytes);
         List<Bytes> chunks = takePendingChunks();
         CompletableFuture<DeltaBatch> batch = tasks.submitTask(
-                tasks.pools().staging,
-                () -> DeltaBatch.write(tasks.directory(), target, target.getDeltaTargets(), chunks));
+                tasks.pools().staging, () -> DeltaBatch.write(tasks.directory(), target, targets, chunks));
         batch.whenComplete((_, _) -> releaseMemory.run());
         batches.add(batch);
         startMergeIfDue();
+    }
+
+    /** Omits the derived keyspaces that a sorted batch lacks, because the commit cannot use their other runs. */
+    private List<DeltaTarget> listPreparedTargets() {
+        List<DeltaBatch> sorted = listSortedBatches();
+        return table.getDeltaTargets().stream()
+                .filter(target -> DeltaBatch.collectRuns(sorted, target.getId()) != null)
+                .toList();
+    }
+
+    private List<DeltaBatch> listSortedBatches() {
+        return batches.stream()
+                .filter(StagedTable::isSorted)
+                .map(Future::resultNow)
+                .toList();
     }
 
     private void startMergeIfDue() {
         if (merging || closed) {
             return;
         }
-        List<DeltaBatch> inputs = DeltaBatch.selectMergeInputs(batches.stream()
-                .filter(StagedTable::isSorted)
-                .map(Future::resultNow)
-                .toList());
+        List<DeltaBatch> inputs = DeltaBatch.selectMergeInputs(listSortedBatches());
         if (!inputs.isEmpty()) {
             merging = true;
             List<DeltaTarget> targets = table.getDeltaTargets();

@@ -1,33 +1,35 @@
 package dev.tidemark.worker.partition;
 
 import com.google.common.base.Verify;
+import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.worker.store.Coverage;
+import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.table.DeltaBatch;
-import dev.tidemark.worker.table.DeltaTarget;
 import dev.tidemark.worker.table.DerivedKeyspace;
-import dev.tidemark.worker.table.DerivedKeyspaceBuilder;
 import dev.tidemark.worker.table.KeyspaceProvider;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of a replica under its current catalog. The apply thread changes it, and any thread reads it. */
 final class TableSet {
     private final ReplicaTasks tasks;
+    private final DerivedKeyspaceUpdater updater;
     private volatile State state = new State(Catalog.INITIAL, Map.of(), Map.of());
 
     private record State(Catalog catalog, Map<Integer, StoredTable> tables, Map<Integer, Keyspace> keyspaces) {}
 
     TableSet(ReplicaTasks tasks, Manifest manifest) {
         this.tasks = tasks;
+        this.updater = new DerivedKeyspaceUpdater(tasks);
         bindTables(manifest.catalog(), Map.of(), manifest.keyspaces(), manifest.timestamp());
     }
 
@@ -61,26 +63,33 @@ final class TableSet {
         bindTables(catalog, state.keyspaces(), Map.of(), timestamp);
     }
 
+    void applyChanges(StoredTable table, List<RowChange> changes, long timestamp) {
+        table.applyChanges(changes, timestamp);
+        updater.applyChanges(table, changes, timestamp);
+    }
+
     /** Makes {@code batches} visible at {@code timestamp}, and becomes an owner of the runs that it uses. */
     void commitBatches(StoredTable table, List<DeltaBatch> batches, long timestamp) {
-        Set<Integer> unpreparedIds = new HashSet<>();
-        for (DeltaTarget target : table.getDeltaTargets()) {
-            List<Run> runs = DeltaBatch.collectRuns(batches, target.getId());
-            if (runs == null) {
-                unpreparedIds.add(target.getId());
-                continue;
-            }
-            target.getKeyspace().commitDeltas(runs, timestamp);
-            if (target == table) {
-                table.getHistory().keyspace().commitDeltas(runs, timestamp);
-            }
-        }
-        // An index or accumulation that is newer than a chunk lacks its deltas, so it starts over from the new rows.
-        if (!unpreparedIds.isEmpty()) {
-            Map<Integer, Keyspace> retained = new HashMap<>(state.keyspaces());
-            retained.keySet().removeAll(unpreparedIds);
-            bindTables(getCatalog(), retained, Map.of(), timestamp);
-        }
+        List<Run> runs = Objects.requireNonNull(DeltaBatch.collectRuns(batches, table.getId()));
+        table.getKeyspace().commitDeltas(runs, timestamp);
+        table.getHistory().keyspace().commitDeltas(runs, timestamp);
+        updater.commitBatches(table, batches, timestamp);
+    }
+
+    /** Returns the bytes that the entry added to the memtables of derived keyspaces. */
+    long finishEntry() {
+        return updater.finishEntry();
+    }
+
+    /** Lets derived keyspaces catch up on the changes that they deferred, and returns whether any started to. */
+    boolean startCatchUps(long appliedTimestamp) {
+        return updater.startCatchUps(state.tables(), appliedTimestamp);
+    }
+
+    /** Returns what the keyspace {@code keyspaceId} may discard if readers need nothing before {@code horizon}. */
+    Horizon getHorizon(int keyspaceId, Horizon horizon) {
+        StoredTable historyOwner = state.tables().get(-keyspaceId);
+        return historyOwner == null ? horizon : historyOwner.getHistoryHorizon(horizon);
     }
 
     private void bindTables(
@@ -105,7 +114,7 @@ final class TableSet {
         for (StoredTable table : tables.values()) {
             for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
                 if (derived.getKeyspace().isBuilding() && !retained.containsKey(derived.getId())) {
-                    startBuild(table, derived, timestamp);
+                    updater.startBuild(table, derived, timestamp);
                 }
             }
         }
@@ -113,20 +122,11 @@ final class TableSet {
 
     private Keyspace openKeyspace(KeyspaceOptions options, Manifest.@Nullable KeyspaceEntry entry, boolean needsBuild) {
         if (entry == null) {
-            return new Keyspace(tasks.directory(), options, List.of(), needsBuild ? Long.MAX_VALUE : 0);
+            return new Keyspace(tasks.directory(), options, List.of(), needsBuild ? Coverage.NONE : 0);
         }
         List<Layer> layers = entry.layers().stream()
                 .map(layer -> layer.openLayer(tasks.directory(), options))
                 .toList();
         return new Keyspace(tasks.directory(), options, layers, entry.completeSince());
-    }
-
-    private void startBuild(StoredTable table, DerivedKeyspace derived, long timestamp) {
-        if (table.getKeyspace().getLayers().stream().allMatch(layer -> layer.getEntryCount() == 0)) {
-            derived.getKeyspace().addBaseLayer(List.of(), timestamp);
-        } else {
-            tasks.executeTask(
-                    tasks.pools().builds, new DerivedKeyspaceBuilder(tasks.directory(), table, derived, timestamp));
-        }
     }
 }

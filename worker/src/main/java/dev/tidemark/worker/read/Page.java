@@ -1,5 +1,6 @@
 package dev.tidemark.worker.read;
 
+import com.google.common.collect.Iterables;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -8,7 +9,8 @@ import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.TopRowBuffer;
-import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.view.LinearPlan;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ final class Page {
     private static final int MIN_ROW_BYTES = 64;
 
     private static final int MAX_GROUP_COUNT = 8192;
+    private static final int MAX_GROUP_VALUE_BYTES = 1 << 20;
     private static final int VISITS_PER_CLOCK_READ = 32;
     private final WorkerProtocol.ReadRequest request;
     private final RowSelector selector;
@@ -33,6 +36,7 @@ final class Page {
     private @Nullable TopRowBuffer topRows;
     private long byteCount;
     private long scannedRowCount;
+    private final boolean mayHaveCostlyRows;
     private long visitCount;
     private long deadlineNanos;
     private boolean timeExceeded;
@@ -40,6 +44,7 @@ final class Page {
     Page(WorkerProtocol.ReadRequest request) {
         this.request = request;
         this.selector = RowSelector.compile(request.spec());
+        this.mayHaveCostlyRows = callsFunctions(request.spec());
     }
 
     WorkerProtocol.ReadRequest getRequest() {
@@ -57,7 +62,7 @@ final class Page {
         if (isExhausted()) {
             return false;
         }
-        if (++visitCount % VISITS_PER_CLOCK_READ == 0) {
+        if (++visitCount % VISITS_PER_CLOCK_READ == 0 || (mayHaveCostlyRows && Long.bitCount(visitCount) == 1)) {
             timeExceeded = System.nanoTime() - deadlineNanos > 0;
         }
         return true;
@@ -69,7 +74,9 @@ final class Page {
 
     boolean isFull() {
         return byteCount + measureTopRows() >= MAX_BYTES
-                || (accumulator != null && accumulator.getGroupCount() >= MAX_GROUP_COUNT);
+                || (accumulator != null
+                        && (accumulator.getGroupCount() >= MAX_GROUP_COUNT
+                                || accumulator.getValueBytes() >= MAX_GROUP_VALUE_BYTES));
     }
 
     /** Returns whether the read selects {@code row}. {@code checksCondition} is false if the path ensures it. */
@@ -81,7 +88,7 @@ final class Page {
     /** Adds a selected row of {@code table}. {@code timestamp} matters only if the request asks for timestamps. */
     void addRow(StoredTable table, Row row, long diff, long timestamp) {
         switch (request.spec().reduction()) {
-            case ReadSpec.Accumulate accumulate -> accumulateRow(accumulate.accumulation(), row, diff, timestamp);
+            case ReadSpec.Accumulate accumulate -> accumulateRow(accumulate, row, diff, timestamp);
             case ReadSpec.TopRows top when request.afterTimestamp() == null -> addTopRow(table, row, top);
             case ReadSpec.Columns columns -> appendRow(columns.projectRow(row), diff, timestamp);
             case null, default -> appendRow(resizeRow(table, row), diff, timestamp);
@@ -109,17 +116,27 @@ final class Page {
         return new WorkerProtocol.Rows(updates, timestamps, unfinished, scannedRowCount);
     }
 
+    private static boolean callsFunctions(ReadSpec spec) {
+        List<Expression> expressions = switch (spec.reduction()) {
+            case ReadSpec.Accumulate accumulate -> accumulate.accumulation().listExpressions();
+            case ReadSpec.TopRows top -> Objects.requireNonNullElse(top.projection(), List.of());
+            case null, default -> List.of();
+        };
+        return (spec.filter() != null && LinearPlan.canFail(spec.filter()))
+                || Iterables.any(expressions, LinearPlan::canFail);
+    }
+
     private Row resizeRow(StoredTable table, Row row) {
         return request.columnCount() == 0 ? row : table.resizeRow(row, request.columnCount());
     }
 
-    private void accumulateRow(Accumulation accumulation, Row row, long diff, long timestamp) {
+    private void accumulateRow(ReadSpec.Accumulate reduction, Row row, long diff, long timestamp) {
         if (request.withTimestamps() && timestamp != accumulatorTimestamp) {
             drainAccumulator();
             accumulatorTimestamp = timestamp;
         }
         if (accumulator == null) {
-            accumulator = new Accumulator(accumulation);
+            accumulator = new Accumulator(reduction);
         }
         accumulator.add(row, diff);
     }

@@ -106,7 +106,7 @@ final class ReadExecution {
 
     private ReadPath selectPath(
             PartitionReplica replica, StoredTable table, long timestamp, @Nullable PageToken token) {
-        ReadPath path = pathSelector.selectPath(table, replica.getPartition(), timestamp, token);
+        ReadPath path = pathSelector.selectPath(table, replica.getPartition(), timestamp, request.timestamp(), token);
         if (path == null) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,

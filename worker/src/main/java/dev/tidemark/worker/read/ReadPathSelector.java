@@ -6,7 +6,10 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.table.DeltaTarget;
+import dev.tidemark.worker.table.DerivedKeys;
+import dev.tidemark.worker.table.DerivedKeyspace;
 import dev.tidemark.worker.table.LocalAggregate;
 import dev.tidemark.worker.table.SecondaryIndex;
 import dev.tidemark.worker.table.StoredTable;
@@ -40,12 +43,13 @@ final class ReadPathSelector {
     }
 
     /**
-     * Returns the best path that is complete at {@code timestamp}.
+     * Returns the best path that is complete at both {@code firstTimestamp} and {@code lastTimestamp}.
      *
      * @param token restricts the choice to its keyspace, in which case the result may be null
      */
     @Nullable
-    ReadPath selectPath(StoredTable table, int partition, long timestamp, @Nullable PageToken token) {
+    ReadPath selectPath(
+            StoredTable table, int partition, long firstTimestamp, long lastTimestamp, @Nullable PageToken token) {
         TableDefinition definition = table.getDefinition();
         if (spec.condition() instanceof KeyCondition.Equal equal
                 && equal.columns().equals(definition.primaryKey())) {
@@ -54,14 +58,19 @@ final class ReadPathSelector {
         }
         ReadPath best = null;
         for (DeltaTarget source : table.getDeltaTargets()) {
-            if (!source.getKeyspace().isCompleteAt(timestamp)
+            Coverage coverage = source.getKeyspace().getCoverage();
+            if (!coverage.contains(firstTimestamp)
+                    || !coverage.contains(lastTimestamp)
                     || (token != null && token.keyspaceId() != source.getId())) {
                 continue;
             }
             if (!(source instanceof LocalAggregate aggregate)) {
                 ReadPath candidate = paths.computeIfAbsent(source.getId(), _ -> createRowPath(definition, source));
                 best = best == null || getRank(candidate) > getRank(best) ? candidate.replaceSource(source) : best;
-            } else if (stored != null && stored.accumulationId() == aggregate.getId()) {
+            } else if (stored != null
+                    && stored.accumulationId() == aggregate.getId()
+                    && !aggregate.hasOversizedRows(lastTimestamp)
+                    && (firstTimestamp == lastTimestamp || !aggregate.hasOversizedRows(firstTimestamp))) {
                 KeyCondition condition = stored.condition();
                 return paths.computeIfAbsent(source.getId(), _ -> createAggregatePath(aggregate, condition))
                         .replaceSource(source);
@@ -93,8 +102,24 @@ final class ReadPathSelector {
     private static ReadPath createPath(
             DeltaTarget source, List<Integer> keyColumns, KeyCondition condition, @Nullable OrderMatch order) {
         boolean coversCondition = covers(keyColumns, condition);
-        return new ReadPath(
-                source, coversCondition ? getRanges(condition) : List.of(KeyRange.ALL), false, coversCondition, order);
+        List<KeyRange> ranges = coversCondition ? getRanges(condition) : List.of(KeyRange.ALL);
+        if (source instanceof DerivedKeyspace && ranges.stream().anyMatch(ReadPathSelector::exceedsDerivedKeys)) {
+            return new ReadPath(source, truncateRanges(ranges), false, false, null);
+        }
+        return new ReadPath(source, ranges, false, coversCondition, order);
+    }
+
+    private static boolean exceedsDerivedKeys(KeyRange range) {
+        return Math.max(range.lower().getLength(), range.upper().getLength()) > DerivedKeys.MAX_COLUMN_BYTES;
+    }
+
+    /** Returns disjoint ranges of stored keys that hold at least the rows in {@code ranges}. */
+    private static List<KeyRange> truncateRanges(List<KeyRange> ranges) {
+        return ranges.stream()
+                .map(range -> new KeyRange(
+                        DerivedKeys.truncateLowerBound(range.lower()), DerivedKeys.truncateUpperBound(range.upper())))
+                .distinct()
+                .toList();
     }
 
     private static List<KeyRange> getRanges(KeyCondition condition) {
@@ -116,9 +141,10 @@ final class ReadPathSelector {
         return keysByPartition.getOrDefault(partition, Collections.emptyList());
     }
 
-    /** Prefers a path that covers the condition, and then one that is ordered. Ties go to the table, which comes first. */
+    /** Prefers a path that the condition narrows, and then one that is ordered. Ties go to the table, which comes first. */
     private static int getRank(ReadPath path) {
-        return (path.coversCondition() ? 2 * Limits.MAX_COLUMN_COUNT : 0) + OrderMatch.getLength(path.order());
+        boolean isNarrowed = path.coversCondition() || !path.ranges().equals(List.of(KeyRange.ALL));
+        return (isNarrowed ? 2 * Limits.MAX_COLUMN_COUNT : 0) + OrderMatch.getLength(path.order());
     }
 
     private static boolean covers(List<Integer> keyColumns, KeyCondition condition) {

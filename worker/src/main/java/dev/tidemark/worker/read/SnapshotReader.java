@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the rows that a {@link ReadPath} finds at one timestamp into a page. Not thread-safe. */
 final class SnapshotReader {
+    /** A descending scan reads a larger value when it reaches its key, and not with the window of keys. */
+    private static final int MAX_BUFFERED_VALUE_BYTES = 16 << 10;
+
     private final StoredTable table;
     private final ReadPath path;
     private final Page page;
@@ -81,7 +84,7 @@ final class SnapshotReader {
         }
         byte[] encoded = rows.get(remaining.lower().getArray());
         if (encoded != null) {
-            addRow(encoded, range);
+            addRow(encoded, range, true);
         }
         return null;
     }
@@ -91,7 +94,7 @@ final class SnapshotReader {
             return remaining.lower().getArray();
         }
         Cursor entry = scan.startRange(remaining.lower(), remaining.upper());
-        while (entry != null && (entry.isTombstone() || addRow(fetchRow(entry), range))) {
+        while (entry != null && (entry.isTombstone() || addEntry(entry, range))) {
             entry = scan.next();
             if (entry != null && !page.tryVisit()) {
                 return entry.copyKey();
@@ -112,17 +115,18 @@ final class SnapshotReader {
             KeyRange window =
                     unread.intersect(new KeyRange(Bytes.wrap(snapshot.findWindowStart(upperKey)), unread.upper()));
             List<Bytes> keys = new ArrayList<>();
-            List<byte[]> values = new ArrayList<>();
+            List<byte @Nullable []> values = new ArrayList<>();
             boolean found = cursor.seek(window.lower().getArray());
             for (; found && cursor.compareKey(upperKey) < 0; found = cursor.next()) {
-                byte[] value = cursor.copyValue();
-                if (value != null) {
+                if (!cursor.isTombstone()) {
                     keys.add(Bytes.wrap(cursor.copyKey()));
-                    values.add(value);
+                    values.add(cursor.getValueLength() <= MAX_BUFFERED_VALUE_BYTES ? cursor.copyValue() : null);
                 }
             }
             for (int index = keys.size() - 1; index >= 0; index--) {
-                if (!addRow(fetchRow(keys.get(index).getArray(), values.get(index)), range)) {
+                byte[] key = keys.get(index).getArray();
+                byte[] value = values.get(index);
+                if (!addEntry(key, value != null ? value : Objects.requireNonNull(snapshot.get(key)), range)) {
                     return null;
                 }
                 if (index > 0 && !page.tryVisit()) {
@@ -134,24 +138,30 @@ final class SnapshotReader {
         return null;
     }
 
-    private byte[] fetchRow(Cursor entry) {
+    private boolean addEntry(Cursor entry, KeyRange range) {
         return path.source() instanceof SecondaryIndex
-                ? getIndexedRow(SecondaryIndex.getPrimaryKey(entry))
-                : Objects.requireNonNull(entry.copyValue());
+                ? addIndexedRow(entry.getKeyLength(), SecondaryIndex.getPrimaryKey(entry), range)
+                : addRow(Objects.requireNonNull(entry.copyValue()), range, true);
     }
 
-    private byte[] fetchRow(byte[] key, byte[] value) {
+    private boolean addEntry(byte[] key, byte[] value, KeyRange range) {
         return path.source() instanceof SecondaryIndex
-                ? getIndexedRow(SecondaryIndex.getPrimaryKey(key, value))
-                : value;
+                ? addIndexedRow(key.length, SecondaryIndex.getPrimaryKey(key, value), range)
+                : addRow(value, range, true);
     }
 
-    private byte[] getIndexedRow(byte[] primaryKey) {
-        return Verify.verifyNotNull(rows.get(primaryKey), "an index entry refers to a row that does not exist");
+    private boolean addIndexedRow(int indexKeyLength, byte[] primaryKey, KeyRange range) {
+        byte[] encoded =
+                Verify.verifyNotNull(rows.get(primaryKey), "an index entry refers to a row that does not exist");
+        return addRow(encoded, range, !SecondaryIndex.isTruncated(indexKeyLength, primaryKey));
     }
 
-    /** Adds the row if it is selected. Returns false if the rest of {@code range} cannot be part of the result. */
-    private boolean addRow(byte[] encoded, KeyRange range) {
+    /**
+     * Adds the row if it is selected. Returns false if the rest of {@code range} cannot be part of the result.
+     *
+     * @param isOrdered whether all rows that the scan reaches later sort after this one, so that it counts toward a limit
+     */
+    private boolean addRow(byte[] encoded, KeyRange range, boolean isOrdered) {
         if (path.source() instanceof LocalAggregate aggregate) {
             page.addAdditiveRow(Row.wrapEncoded(encoded), 1, aggregate.getKeyWidth());
             return true;
@@ -163,7 +173,7 @@ final class SnapshotReader {
         }
         if (page.selectsRow(row, !path.coversCondition())) {
             page.addRow(table, row, 1, timestamp);
-            if (order != null && ++rangeRowCount == order.limit()) {
+            if (order != null && isOrdered && ++rangeRowCount == order.limit()) {
                 boundaryRow = row;
             }
         }

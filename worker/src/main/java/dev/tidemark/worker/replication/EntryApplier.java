@@ -7,10 +7,12 @@ import dev.tidemark.log.LogEntry;
 import dev.tidemark.worker.partition.PartitionReplica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Applies log entries to the replicas that lack them, and reports the topologies that they carry. */
-public record EntryApplier(Consumer<Topology> topologyListener) {
+public record EntryApplier(Consumer<Topology> topologyListener, Executor pool) {
     /** A few milliseconds of work. Below it, waiting for other threads on a busy machine costs more than it saves. */
     private static final int MIN_PARALLEL_BYTES = 128 << 10;
 
@@ -19,8 +21,8 @@ public record EntryApplier(Consumer<Topology> topologyListener) {
         List<PartitionReplica> pending = new ArrayList<>(replicas);
         pending.removeIf(replica -> replica.getAppliedTimestamp() >= entry.lastTimestamp());
         pending.forEach(PartitionReplica::checkpointIfDue);
-        if (hasManyChanges(entry, controlRecords)) {
-            pending.parallelStream().forEach(replica -> replica.startEntry(entry, controlRecords));
+        if (pending.size() > 1 && hasManyChanges(entry, controlRecords)) {
+            runInParallel(pending, replica -> replica.startEntry(entry, controlRecords));
         } else {
             pending.forEach(replica -> replica.startEntry(entry, controlRecords));
         }
@@ -30,6 +32,13 @@ public record EntryApplier(Consumer<Topology> topologyListener) {
                 topologyListener.accept(changed.topology());
             }
         }
+    }
+
+    private void runInParallel(List<PartitionReplica> replicas, Consumer<PartitionReplica> action) {
+        CompletableFuture.allOf(replicas.stream()
+                        .map(replica -> CompletableFuture.runAsync(() -> action.accept(replica), pool))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
     }
 
     /** Staged chunks do not count, because applying them only queues them until their stage commits. */

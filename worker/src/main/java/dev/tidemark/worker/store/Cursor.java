@@ -1,6 +1,8 @@
 package dev.tidemark.worker.store;
 
 import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.codec.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,10 @@ public abstract class Cursor {
     byte[] value = NO_BYTES;
     int valueOffset;
     int valueLength;
+
+    /** If present, it holds the value in place of {@link #value}. A large value stays in its file until it is needed. */
+    @Nullable
+    ByteBuffer mappedBlock;
 
     /** Moves to the first entry at or after the given key and timestamp, and returns false if there is none. */
     abstract boolean seek(byte[] targetKey, int targetLength, long targetTimestamp);
@@ -80,12 +86,32 @@ public abstract class Cursor {
 
     /** Returns the value, or null for a tombstone. */
     public final byte @Nullable [] copyValue() {
-        return isTombstone() ? null : Arrays.copyOfRange(value, valueOffset, valueOffset + valueLength);
+        if (isTombstone()) {
+            return null;
+        }
+        return mappedBlock == null
+                ? Arrays.copyOfRange(value, valueOffset, valueOffset + valueLength)
+                : copyMappedValue(mappedBlock);
+    }
+
+    /** Returns the length of the value, which is negative for a tombstone. */
+    public final int getValueLength() {
+        return valueLength;
+    }
+
+    final void writeValue(ByteWriter writer) {
+        if (mappedBlock == null) {
+            writer.writeRaw(value, valueOffset, valueLength);
+        } else {
+            writer.writeRaw(copyMappedValue(mappedBlock), 0, valueLength);
+        }
     }
 
     /** Returns a reader of the value, which must not be a tombstone. It is valid until the next move. */
     public final ByteReader readValue() {
-        return new ByteReader(value, valueOffset, valueLength);
+        return mappedBlock == null
+                ? new ByteReader(value, valueOffset, valueLength)
+                : new ByteReader(copyMappedValue(mappedBlock));
     }
 
     final int compareEntry(byte[] targetKey, int targetLength, long targetTimestamp) {
@@ -100,6 +126,7 @@ public abstract class Cursor {
         value = source.value;
         valueOffset = source.valueOffset;
         valueLength = source.valueLength;
+        mappedBlock = source.mappedBlock;
     }
 
     final void setKey(KeyBuffer buffer) {
@@ -111,5 +138,12 @@ public abstract class Cursor {
         value = newValue == null ? NO_BYTES : newValue;
         valueOffset = 0;
         valueLength = newValue == null ? TOMBSTONE : newValue.length;
+        mappedBlock = null;
+    }
+
+    private byte[] copyMappedValue(ByteBuffer block) {
+        byte[] copy = new byte[valueLength];
+        block.get(valueOffset, copy);
+        return copy;
     }
 }

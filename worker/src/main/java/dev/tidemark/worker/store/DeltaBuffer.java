@@ -49,6 +49,11 @@ public final class DeltaBuffer {
         startValue().writeRaw(delta, 0, delta.length);
     }
 
+    /** Returns the bytes of the keys and deltas. */
+    int getByteCount() {
+        return data.getLength();
+    }
+
     int getEntryCount() {
         return keyPrefixes.size();
     }

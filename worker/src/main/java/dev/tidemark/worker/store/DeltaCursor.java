@@ -43,6 +43,7 @@ final class DeltaCursor extends Cursor {
 
     private void resolveDiffList() {
         ByteReader list = readValue();
+        int listOffset = valueOffset - list.getPosition();
         valueLength = TOMBSTONE;
         while (list.hasRemaining()) {
             long diff = list.readSigned();
@@ -54,7 +55,7 @@ final class DeltaCursor extends Cursor {
                         "the stage committed at %s has a diff of %s or two insertions for one key",
                         commitTimestamp,
                         diff);
-                valueOffset = offset;
+                valueOffset = listOffset + offset;
                 valueLength = length;
             }
         }

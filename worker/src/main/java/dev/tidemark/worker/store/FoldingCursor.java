@@ -49,6 +49,11 @@ final class FoldingCursor extends Cursor {
         setKey(currentKey);
         timestamp = input.timestamp;
         valueLength = input.valueLength;
+        mappedBlock = input.mappedBlock;
+        if (mappedBlock != null) {
+            valueOffset = input.valueOffset;
+            return;
+        }
         if (valueLength > 0) {
             firstValue = Keys.ensureCapacity(firstValue, valueLength);
             System.arraycopy(input.value, input.valueOffset, firstValue, 0, valueLength);

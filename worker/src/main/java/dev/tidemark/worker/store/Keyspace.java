@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -26,7 +27,7 @@ public final class Keyspace {
     /** Newest first. The first layer is the writable memtable. */
     private volatile List<Layer> layers;
 
-    private volatile long completeSince;
+    private volatile Coverage coverage;
     private volatile boolean dropped;
     private volatile @Nullable DeletedRange deletedRange;
 
@@ -41,12 +42,12 @@ public final class Keyspace {
     /**
      * Creates a keyspace that takes ownership of {@code immutableLayers}.
      *
-     * @param completeSince see {@link #isCompleteAt}; {@link Long#MAX_VALUE} until {@link #addBaseLayer} is called
+     * @param completeSince the first readable timestamp; {@link Coverage#NONE} until {@link #addBaseLayer} is called
      */
     public Keyspace(RunDirectory directory, KeyspaceOptions options, List<Layer> immutableLayers, long completeSince) {
         this.directory = directory;
         this.options = options;
-        this.completeSince = completeSince;
+        this.coverage = Coverage.startAt(completeSince);
         this.memtable = new Memtable(options.servesLookUps());
         this.layers =
                 Stream.concat(Stream.of(memtable), immutableLayers.stream()).toList();
@@ -61,17 +62,23 @@ public final class Keyspace {
         return layers;
     }
 
-    public long getCompleteSince() {
-        return completeSince;
+    public Coverage getCoverage() {
+        return coverage;
     }
 
-    /** Returns false if the keyspace is derived from existing rows and had not been built at {@code timestamp}. */
-    public boolean isCompleteAt(long timestamp) {
-        return completeSince <= timestamp;
-    }
-
+    /** Returns whether a background task has yet to add rows or changes. */
     public boolean isBuilding() {
-        return completeSince == Long.MAX_VALUE;
+        Coverage current = coverage;
+        return current.getCompleteSince() == Coverage.NONE && !current.isAbandoned();
+    }
+
+    /** Returns the current layers, or null if the keyspace is dropped. */
+    public synchronized @Nullable RetainedLayers retainLayers() {
+        if (dropped) {
+            return null;
+        }
+        layers.forEach(layer -> layer.getRuns().forEach(Run::retain));
+        return new RetainedLayers(directory, layers, options.kind());
     }
 
     public boolean isDropped() {
@@ -145,14 +152,38 @@ public final class Keyspace {
 
     /** Completes a build with the contents at {@code timestamp}, and takes ownership of {@code deltaRuns}. */
     public synchronized void addBaseLayer(List<Run> deltaRuns, long timestamp) {
-        if (dropped) {
-            directory.releaseRuns(deltaRuns);
-            return;
+        insertDeltaLayer(layers.size(), deltaRuns, timestamp);
+        coverage = coverage.finishBuild(timestamp);
+    }
+
+    /** Records that the changes from {@code timestamp} on are left to a catch-up. Apply thread only. */
+    public synchronized void deferChanges(long timestamp) {
+        coverage = coverage.deferFrom(timestamp);
+    }
+
+    /**
+     * Passes the changes that were deferred up to {@code timestamp} to a catch-up, and accepts later ones. It returns null
+     * instead while a build or another catch-up runs. Apply thread only, between entries.
+     */
+    public synchronized Coverage.@Nullable TimestampRange startCatchUp(long timestamp) {
+        if (coverage.since() == Coverage.NONE || coverage.catchUp() != null) {
+            return null;
         }
-        if (!deltaRuns.isEmpty()) {
-            spliceLayers(layers.size(), layers.size(), List.of(new DeltaLayer(deltaRuns, options, timestamp)));
-        }
-        completeSince = timestamp;
+        sealMemtable();
+        coverage = coverage.startCatchUp(timestamp);
+        return coverage.catchUp();
+    }
+
+    /** Completes the catch-up with the sum of its changes, and takes ownership of {@code deltaRuns}. */
+    public synchronized void finishCatchUp(List<Run> deltaRuns) {
+        long timestamp = Objects.requireNonNull(coverage.catchUp()).last();
+        insertDeltaLayer(countNewerLayers(layers, timestamp), deltaRuns, timestamp);
+        coverage = coverage.finishCatchUp();
+    }
+
+    /** Ends a build or catch-up without its result. The keyspace is never read or written again. */
+    public synchronized void abandon() {
+        coverage = Coverage.ABANDONED;
     }
 
     /** Writes {@code sealed} to a run, which replaces it. The result stays readable while the caller holds its pin. */
@@ -173,17 +204,15 @@ public final class Keyspace {
         }
         discardUnreadableRuns(horizon);
         List<Layer> stored = getStoredLayers();
-        List<Layer> candidates = stored.stream()
-                .takeWhile(layer -> !mergingLayers.contains(layer))
-                .toList();
-        boolean endsWithOldest = candidates.size() == stored.size() && !isBuilding();
-        List<Layer> inputs = CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon);
-        if (inputs.isEmpty() && mergingLayers.isEmpty()) {
-            inputs = scanCosts.selectInputs(stored);
+        boolean isBuilt = coverage.since() != Coverage.NONE;
+        Coverage.TimestampRange catchUp = coverage.catchUp();
+        if (catchUp == null) {
+            return planMerge(stored, isBuilt, horizon);
         }
-        return inputs.isEmpty()
-                ? null
-                : createCompaction(inputs, endsWithOldest && inputs.getLast() == stored.getLast(), horizon);
+        // No merge may span the position at which the catch-up will insert its layer.
+        int newerCount = countNewerLayers(stored, catchUp.last());
+        Compaction newerMerge = planMerge(stored.subList(0, newerCount), false, horizon);
+        return newerMerge != null ? newerMerge : planMerge(stored.subList(newerCount, stored.size()), true, horizon);
     }
 
     /** Returns whether reads visit so many layers that merges should run at full speed. */
@@ -200,6 +229,35 @@ public final class Keyspace {
     public synchronized void drop() {
         dropped = true;
         layers.forEach(layer -> directory.releaseRuns(layer.getRuns()));
+    }
+
+    private @Nullable Compaction planMerge(List<Layer> adjacent, boolean includesOldest, Horizon horizon) {
+        List<Layer> candidates = adjacent.stream()
+                .takeWhile(layer -> !mergingLayers.contains(layer))
+                .toList();
+        boolean endsWithOldest = includesOldest && candidates.size() == adjacent.size();
+        List<Layer> inputs = CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon);
+        if (inputs.isEmpty() && mergingLayers.isEmpty() && coverage.catchUp() == null) {
+            inputs = scanCosts.selectInputs(adjacent);
+        }
+        return inputs.isEmpty()
+                ? null
+                : createCompaction(inputs, endsWithOldest && inputs.getLast() == adjacent.getLast(), horizon);
+    }
+
+    /** An empty memtable counts as newer than any timestamp. */
+    private static int countNewerLayers(List<Layer> newestFirst, long timestamp) {
+        return (int) newestFirst.stream()
+                .takeWhile(layer -> layer.getMinTimestamp() > timestamp)
+                .count();
+    }
+
+    private void insertDeltaLayer(int index, List<Run> deltaRuns, long timestamp) {
+        if (dropped) {
+            directory.releaseRuns(deltaRuns);
+        } else if (!deltaRuns.isEmpty()) {
+            spliceLayers(index, index, List.of(new DeltaLayer(deltaRuns, options, timestamp)));
+        }
     }
 
     private boolean hasMoreLayersThan(int layerCount) {

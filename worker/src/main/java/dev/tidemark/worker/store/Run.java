@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 
@@ -29,6 +30,9 @@ public final class Run {
     static final Codec<Summary> SUMMARY_CODEC = Codec.of(Summary.class);
 
     private static final int TRAILER_BYTES = Long.BYTES + 3 * Integer.BYTES;
+
+    /** The summary of every open run is on the heap, so it keeps only this much of a key. */
+    private static final int MAX_SUMMARY_KEY_BYTES = 256;
 
     private final long id;
     private final Path file;
@@ -50,7 +54,21 @@ public final class Run {
      *  @param bloomWordCount 0 if the run has no Bloom filter
      */
     public record Summary(
-            long entryCount, long tombstoneCount, int blockCount, int bloomWordCount, Bytes firstKey, Bytes lastKey) {}
+            long entryCount, long tombstoneCount, int blockCount, int bloomWordCount, Bytes firstKey, Bytes lastKey) {
+        private Summary truncateKeys() {
+            return new Summary(
+                    entryCount,
+                    tombstoneCount,
+                    blockCount,
+                    bloomWordCount,
+                    truncateKey(firstKey),
+                    truncateKey(lastKey));
+        }
+
+        private static Bytes truncateKey(Bytes key) {
+            return Bytes.wrap(Arrays.copyOf(key.getArray(), Math.min(key.getLength(), MAX_SUMMARY_KEY_BYTES)));
+        }
+    }
 
     /** Takes ownership of {@code contents} and verifies its metadata. Each block is verified whenever it is read. */
     Run(long id, Path file, RunContents contents) {
@@ -72,7 +90,7 @@ public final class Run {
                 version == FORMAT_VERSION, "%s has format version %s; expected %s", file, version, FORMAT_VERSION);
         byte[] encodedSummary = new byte[contents.getInt(trailerOffset + Long.BYTES)];
         contents.copyBytes(trailerOffset - encodedSummary.length, encodedSummary, encodedSummary.length, false);
-        summary = SUMMARY_CODEC.decode(encodedSummary);
+        summary = SUMMARY_CODEC.decode(encodedSummary).truncateKeys();
         blockIndex = new BlockIndex(contents, indexOffset, summary.blockCount());
         bloomOffset = indexOffset + (long) summary.blockCount() * BlockIndex.ENTRY_BYTES;
         bloomWordCount = summary.bloomWordCount();
@@ -96,6 +114,16 @@ public final class Run {
         } catch (RuntimeException e) {
             contents.close();
             throw e;
+        }
+    }
+
+    /** Returns whether the run in {@code file}, which need not be open, has a key of more than {@code maxLength} bytes. */
+    public static boolean containsLongerKey(Path file, int maxLength) {
+        Run run = open(0, file);
+        try {
+            return new RunCursor(run).findLongerKey(maxLength);
+        } finally {
+            run.freeMemory();
         }
     }
 
@@ -158,14 +186,15 @@ public final class Run {
         return (contents.getLong(bloomOffset + wordIndex * Long.BYTES) & mask) == mask;
     }
 
-    /** Returns true for every key if the run is empty. */
+    /** Returns true for every key if the run is empty. It may return false for a key that starts like a long last key. */
     boolean isAfterLastKey(byte[] key, int keyLength) {
         int comparison = Long.compareUnsigned(Keys.getPrefix(key, 0, keyLength), lastKeyPrefix);
         if (comparison != 0) {
             return comparison > 0;
         }
         byte[] lastKey = summary.lastKey().getArray();
-        return summary.blockCount() == 0 || Keys.compare(key, keyLength, lastKey, lastKey.length) > 0;
+        return summary.blockCount() == 0
+                || Keys.compare(key, Math.min(keyLength, MAX_SUMMARY_KEY_BYTES), lastKey, lastKey.length) > 0;
     }
 
     BlockIndex getBlockIndex() {
@@ -188,6 +217,17 @@ public final class Run {
                 Checksums.compute(result, 0, length) == ByteBuffer.wrap(result).getInt(length),
                 "a block checksum differs");
         return result;
+    }
+
+    /** Verifies the entries of {@code block} and returns them without a copy. */
+    ByteBuffer mapBlock(int block) {
+        long offset = blockIndex.getOffset(block);
+        int length = getBlockLength(block);
+        ByteBuffer entries = contents.getSlice(offset, length).slice();
+        CRC32C checksum = new CRC32C();
+        checksum.update(entries.duplicate());
+        checkIntegrity((int) checksum.getValue() == contents.getInt(offset + length), "a block checksum differs");
+        return entries;
     }
 
     private void checkIntegrity(boolean condition, String problem) {

@@ -1,11 +1,17 @@
 package dev.tidemark.worker.store;
 
+import dev.tidemark.core.codec.ByteReader;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the entries of a {@link Run} from a verified copy of one block at a time. */
+/**
+ * Decodes the entries of a {@link Run} from a verified copy of one block at a time. A large block ends with a large value,
+ * which is not copied, so the memory of a merge or scan of many runs does not depend on the size of their values.
+ */
 final class RunCursor extends Cursor {
     private static final int EARLIER_BLOCK_DISTANCE = 2;
     private static final int VARINT_BITS = 7;
+    private static final int MAX_COPIED_BLOCK_BYTES = 64 << 10;
     // A cursor counts as a scan once it has read this many blocks with gaps of at most that many.
     private static final int MIN_SCAN_BLOCK_COUNT = 32;
     private static final int MAX_SCAN_GAP_BLOCKS = 8;
@@ -76,6 +82,22 @@ final class RunCursor extends Cursor {
         }
         moveToBlock(earlierBlock);
         return copyKey();
+    }
+
+    /** Returns whether any key of the run exceeds {@code maxLength}. It reads only the blocks that are long enough. */
+    boolean findLongerKey(int maxLength) {
+        for (int candidate = 0; candidate < blockCount; candidate++) {
+            if (run.getBlockLength(candidate) > maxLength) {
+                moveToBlock(candidate);
+                while (keyLength <= maxLength && position < blockLength) {
+                    decodeEntry();
+                }
+                if (keyLength > maxLength) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     long estimateKeyCount(byte[] lowerKey, byte[] upperKey) {
@@ -150,14 +172,51 @@ final class RunCursor extends Cursor {
         if (newBlock != block) {
             boolean isNearby = newBlock > block && newBlock - block <= MAX_SCAN_GAP_BLOCKS;
             ascendingBlockCount = isNearby ? ascendingBlockCount + 1 : 0;
-            value = run.readBlock(newBlock, value, ascendingBlockCount >= MIN_SCAN_BLOCK_COUNT);
             blockLength = run.getBlockLength(newBlock);
+            if (blockLength <= MAX_COPIED_BLOCK_BYTES) {
+                mappedBlock = null;
+                value = run.readBlock(newBlock, value, ascendingBlockCount >= MIN_SCAN_BLOCK_COUNT);
+            } else {
+                mapBlock(newBlock);
+            }
             block = newBlock;
         }
         position = 0;
         timestamp = 0;
         hasEntry = true;
         decodeEntry();
+    }
+
+    private void mapBlock(int newBlock) {
+        ByteBuffer contents = run.mapBlock(newBlock);
+        int copiedLength = findLastValue(contents);
+        value = copiedLength <= value.length ? value : new byte[copiedLength];
+        contents.get(0, value, 0, copiedLength);
+        mappedBlock = contents;
+    }
+
+    /** Returns the offset of the value of the last entry in {@code contents}. */
+    private static int findLastValue(ByteBuffer contents) {
+        while (true) {
+            readVarint(contents);
+            int suffixLength = (int) readVarint(contents);
+            contents.position(contents.position() + suffixLength);
+            readVarint(contents);
+            int length = Math.max(0, (int) readVarint(contents) - 1);
+            if (length == contents.remaining()) {
+                return contents.position();
+            }
+            contents.position(contents.position() + length);
+        }
+    }
+
+    private static long readVarint(ByteBuffer contents) {
+        byte[] window = new byte[Math.min(contents.remaining(), Long.SIZE / VARINT_BITS + 1)];
+        contents.get(contents.position(), window);
+        ByteReader reader = new ByteReader(window);
+        long result = reader.readUnsigned();
+        contents.position(contents.position() + reader.getPosition());
+        return result;
     }
 
     private void decodeEntry() {

@@ -63,7 +63,7 @@ final class RunWriter implements AutoCloseable {
         buffer.writeSigned(timestamp - previousTimestamp);
         buffer.writeUnsigned(entry.valueLength + 1);
         if (entry.valueLength > 0) {
-            buffer.writeRaw(entry.value, entry.valueOffset, entry.valueLength);
+            entry.writeValue(buffer);
         }
         if (isNewKey) {
             addKey(entry);

@@ -7,6 +7,7 @@ import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.ValueKind;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,14 @@ public record ChangeHistory(Keyspace keyspace) {
      * {@code visitor} returns false. The value of a change is a {@link DiffList} of rows, except in an accumulation table.
      */
     public byte @Nullable [] scanChanges(byte[] position, long lastTimestamp, Predicate<Cursor> visitor) {
+        return scanLayers(keyspace.getLayers(), position, lastTimestamp, visitor);
+    }
+
+    /** Like {@link #scanChanges}, over {@code layers} of a history. */
+    static byte @Nullable [] scanLayers(
+            List<Layer> layers, byte[] position, long lastTimestamp, Predicate<Cursor> visitor) {
         long firstTimestamp = ByteBuffer.wrap(position).getLong();
-        for (Layer layer : keyspace.getLayers().reversed()) {
+        for (Layer layer : layers.reversed()) {
             if (layer.getMaxTimestamp() < firstTimestamp || layer.getMinTimestamp() > lastTimestamp) {
                 continue;
             }

@@ -19,15 +19,15 @@ import java.util.List;
 public final class ChunkCursor {
     private final StoredTable table;
     private final Iterator<Bytes> chunks;
-    private final int columnCount;
+
     private final int[] primaryKeyColumns;
 
-    /** The offsets in {@link #rowArray} of the first {@link #locatedColumnCount} columns. */
+    /** The offsets in {@link #chunk} of the first {@link #locatedColumnCount} columns. */
     private final int[] columnOffsets;
 
     private byte[] chunk = new byte[0];
     private ByteReader chunkReader = new ByteReader(chunk);
-    private byte[] rowArray = chunk;
+    private int rowWidth;
     private int rowOffset;
     private int rowLength;
     private int locatedColumnCount;
@@ -36,12 +36,12 @@ public final class ChunkCursor {
     ChunkCursor(StoredTable table, List<Bytes> chunks) {
         this.table = table;
         this.chunks = chunks.iterator();
-        columnCount = table.getDefinition().columns().size();
+
         primaryKeyColumns = Ints.toArray(table.getDefinition().primaryKey());
-        columnOffsets = new int[columnCount];
+        columnOffsets = new int[table.getDefinition().columns().size()];
     }
 
-    /** Moves to the next update, and returns false after the last. Its row has the columns of the table's definition. */
+    /** Moves to the next update, and returns false after the last. Its row lacks the columns that were added later. */
     boolean next() {
         while (!chunkReader.hasRemaining()) {
             if (!chunks.hasNext()) {
@@ -51,15 +51,12 @@ public final class ChunkCursor {
             chunkReader = new ByteReader(chunk);
         }
         diff = chunkReader.readSigned();
-        rowArray = chunk;
         rowLength = chunkReader.readCount();
         rowOffset = chunkReader.skip(rowLength);
-        if (readRowWidth() != columnCount) {
-            rowArray = table.resizeRow(copyRow(), columnCount).getEncoded();
-            rowOffset = 0;
-            rowLength = rowArray.length;
-            readRowWidth();
-        }
+        ByteReader row = new ByteReader(chunk, rowOffset, rowLength);
+        rowWidth = (int) row.readUnsigned();
+        columnOffsets[0] = row.getPosition();
+        locatedColumnCount = 1;
         return true;
     }
 
@@ -67,41 +64,50 @@ public final class ChunkCursor {
         return diff;
     }
 
-    Row copyRow() {
-        return Row.wrapEncoded(Arrays.copyOfRange(rowArray, rowOffset, rowOffset + rowLength));
+    /** Returns the row with the columns of the table's definition. */
+    Row copyFullRow() {
+        return table.decodeRow(Arrays.copyOfRange(chunk, rowOffset, rowOffset + rowLength));
     }
 
     /** Writes the update as a {@link DiffList} of one row. */
     void writeDiffList(ByteWriter writer) {
-        DiffList.write(writer, rowArray, rowOffset, rowLength, diff);
+        DiffList.write(writer, chunk, rowOffset, rowLength, diff);
     }
 
     void writePrimaryKey(ByteWriter writer) {
-        writeKey(writer, primaryKeyColumns);
-    }
-
-    /** Writes what {@link KeyCodec#writeColumns} would for the current row. */
-    void writeKey(ByteWriter writer, int[] columns) {
-        for (int column : columns) {
-            while (locatedColumnCount <= column) {
-                ByteReader reader = openColumn(locatedColumnCount - 1);
-                ValueCodec.skipValue(reader);
-                columnOffsets[locatedColumnCount++] = reader.getPosition();
-            }
+        for (int column : primaryKeyColumns) {
             KeyCodec.writeEncodedValue(writer, openColumn(column));
         }
     }
 
-    /** Also locates the first column. */
-    private long readRowWidth() {
-        ByteReader reader = new ByteReader(rowArray, rowOffset, rowLength);
-        long width = reader.readUnsigned();
-        columnOffsets[0] = reader.getPosition();
-        locatedColumnCount = 1;
-        return width;
+    /** Writes what {@link DerivedKeys#writeValue} would for {@code columns} of the current row. */
+    void writeDerivedKey(ByteWriter writer, int[] columns) {
+        int keyOffset = writer.getLength();
+        for (int column : columns) {
+            if (column >= rowWidth) {
+                DerivedKeys.writeValue(
+                        writer,
+                        keyOffset,
+                        table.getDefinition().columns().get(column).missingValue());
+            } else if (rowLength > DerivedKeys.MAX_COLUMN_BYTES) {
+                DerivedKeys.writeValue(writer, keyOffset, ValueCodec.readValue(openColumn(column)));
+            } else {
+                KeyCodec.writeEncodedValue(writer, openColumn(column));
+                writer.truncate(keyOffset + DerivedKeys.MAX_COLUMN_BYTES);
+            }
+        }
     }
 
     private ByteReader openColumn(int column) {
-        return new ByteReader(rowArray, columnOffsets[column], rowOffset + rowLength - columnOffsets[column]);
+        while (locatedColumnCount <= column) {
+            ByteReader reader = openLocatedColumn(locatedColumnCount - 1);
+            ValueCodec.skipValue(reader);
+            columnOffsets[locatedColumnCount++] = reader.getPosition();
+        }
+        return openLocatedColumn(column);
+    }
+
+    private ByteReader openLocatedColumn(int column) {
+        return new ByteReader(chunk, columnOffsets[column], rowOffset + rowLength - columnOffsets[column]);
     }
 }

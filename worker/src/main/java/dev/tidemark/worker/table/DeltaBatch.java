@@ -3,6 +3,7 @@ package dev.tidemark.worker.table;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaRuns;
+import dev.tidemark.worker.store.DeltaSorter;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import java.util.ArrayList;
@@ -16,23 +17,40 @@ import org.jspecify.annotations.Nullable;
  * The deltas that some updates of a table cause, as one run for each target keyspace.
  *
  * @param level how many merges the updates have been through
- * @param runs by the id of their {@link DeltaTarget}; the holder of the batch owns them
+ * @param runs by the id of their {@link DeltaTarget}; the holder of the batch owns them. A derived keyspace that
+ *     has none catches up after the commit.
  */
 public record DeltaBatch(int level, Map<Integer, Run> runs) {
     private static final int MERGE_WIDTH = 8;
+
+    // A derived keyspace that needs more than this for each byte of the chunks is left out, because the apply thread
+    // waits for sorting when that falls behind, and at the commit.
+    private static final int MAX_DELTA_BYTES_PER_BYTE = 8;
+    private static final int MAX_NANOS_PER_BYTE = 500;
+
+    /** Smaller chunks get the budget of this size. */
+    private static final int MIN_BUDGETED_BYTES = 256 << 10;
+
+    /** The deltas of narrow rows take up to this many times the size of their chunks while they are sorted. */
+    private static final int MAX_BUFFER_FACTOR = 4;
 
     /** Sorts the deltas that the updates in {@code chunks} cause in {@code targets}, which belong to {@code table}, into new runs. */
     public static DeltaBatch write(
             RunDirectory directory, StoredTable table, List<DeltaTarget> targets, List<Bytes> chunks) {
         Map<Integer, Run> runs = new HashMap<>();
-        DeltaBuffer deltas =
-                new DeltaBuffer(chunks.stream().mapToInt(Bytes::getLength).sum());
+        int chunkBytes = chunks.stream().mapToInt(Bytes::getLength).sum();
+        long budgetedBytes = Math.max(chunkBytes, MIN_BUDGETED_BYTES);
+        DeltaBuffer buffer = new DeltaBuffer(chunkBytes);
         for (DeltaTarget target : targets) {
-            deltas.clear();
-            target.writeDeltas(new ChunkCursor(table, chunks), deltas);
-            runs.put(
-                    target.getId(),
-                    DeltaRuns.writeBuffer(directory, target.getKeyspace().getOptions(), deltas));
+            DeltaSorter deltas = new DeltaSorter(
+                    directory, target.getKeyspace().getOptions(), buffer, MAX_BUFFER_FACTOR * budgetedBytes);
+            WorkBudget budget =
+                    new WorkBudget(MAX_DELTA_BYTES_PER_BYTE * budgetedBytes, MAX_NANOS_PER_BYTE * budgetedBytes);
+            if (target.tryWriteDeltas(new ChunkCursor(table, chunks), deltas, budget)) {
+                runs.put(target.getId(), deltas.finishSingleRun());
+            } else {
+                deltas.discardRuns();
+            }
         }
         return new DeltaBatch(0, runs);
     }
@@ -59,7 +77,7 @@ public record DeltaBatch(int level, Map<Integer, Run> runs) {
         return new DeltaBatch(inputs.getFirst().level() + 1, runs);
     }
 
-    /** Returns the run of each batch for {@code targetId}, or null if one was written before that target existed. */
+    /** Returns the run of each batch for {@code targetId}, or null if one lacks it. */
     public static @Nullable List<Run> collectRuns(List<DeltaBatch> batches, int targetId) {
         List<Run> result = new ArrayList<>(batches.size());
         for (DeltaBatch batch : batches) {

@@ -1,6 +1,6 @@
 package dev.tidemark.worker.table;
 
-import dev.tidemark.worker.store.DeltaBuffer;
+import dev.tidemark.worker.store.DeltaSorter;
 import dev.tidemark.worker.store.Keyspace;
 
 /** A keyspace whose changes can be computed from unordered updates of its table, ahead of their commit. */
@@ -10,6 +10,10 @@ public interface DeltaTarget {
 
     Keyspace getKeyspace();
 
-    /** Puts the deltas that {@code updates} cause into {@code deltas}. Any thread may call it. */
-    void writeDeltas(ChunkCursor updates, DeltaBuffer deltas);
+    /**
+     * Puts the deltas that {@code updates} cause into {@code deltas}, and returns false if it stopped because they exceed
+     * {@code budget}. Another call then continues with the next update. The rows of a table are no larger than its updates,
+     * and never stop. Any thread may call it.
+     */
+    boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, WorkBudget budget);
 }

@@ -4,67 +4,136 @@ import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DeltaBuffer;
+import dev.tidemark.worker.store.DeltaSorter;
+import dev.tidemark.worker.store.DiffList;
+import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
-import dev.tidemark.worker.store.Snapshot;
-import java.util.ArrayList;
+import java.io.File;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Computes the base layer of a new index or accumulation from a snapshot of the rows. Later changes go to newer layers in
- * the meantime, so the build needs no catch-up, and its heap use does not grow with the table.
+ * Computes one layer of an index or accumulation in the background: its base layer from a snapshot of the rows, or the sum
+ * of deferred changes from the history. Later changes go to newer layers in the meantime. Its heap use depends neither on
+ * the number of rows nor on how much the keyspace widens them. One thread uses it, for one layer.
  */
-public final class DerivedKeyspaceBuilder implements Runnable {
-    private static final int BATCH_BYTES = 2 << 20;
+public final class DerivedKeyspaceBuilder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DerivedKeyspaceBuilder.class);
+    private static final int SORT_BUFFER_BYTES = 6 << 20;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    /** A batch ends after about this much output or time, so that a dropped keyspace or a full disk is noticed soon. */
+    private static final long MAX_BATCH_OUTPUT_BYTES = 16 << 20;
+
+    private static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A layer that is this many times as large as its input must leave a part of the disk free. */
+    private static final int MIN_GUARDED_WIDENING_FACTOR = 8;
+
+    private static final long MIN_GUARDED_BYTES = 64 << 20;
+    private static final int RESERVED_DISK_DIVISOR = 10;
 
     private final RunDirectory directory;
     private final StoredTable table;
     private final DerivedKeyspace target;
-    private final Snapshot rows;
-    private final List<DeltaBatch> batches = new ArrayList<>();
+    private final DeltaSorter deltas;
+    private final ByteWriter batch = new ByteWriter(0);
+    private long inputBytes;
+    private boolean isStopped;
 
-    /** Prepares a build at {@code timestamp}, the last that the table has applied. Apply thread only. */
-    public DerivedKeyspaceBuilder(RunDirectory directory, StoredTable table, DerivedKeyspace target, long timestamp) {
+    public DerivedKeyspaceBuilder(RunDirectory directory, StoredTable table, DerivedKeyspace target) {
         this.directory = directory;
         this.table = table;
         this.target = target;
-        this.rows = table.getKeyspace().openSnapshot(timestamp);
+        this.deltas =
+                new DeltaSorter(directory, target.getKeyspace().getOptions(), new DeltaBuffer(0), SORT_BUFFER_BYTES);
     }
 
-    /** Runs the build. The caller must have held a pin since before the next checkpoint. */
-    @Override
-    public void run() {
-        ByteWriter updates = new ByteWriter(0);
-        Cursor cursor = rows.openCursor();
-        for (boolean found = cursor.seek(new byte[0]);
-                found && !target.getKeyspace().isDropped();
-                found = cursor.next()) {
-            byte[] encoded = cursor.copyValue();
-            if (encoded != null) {
-                LogFormat.writeUpdate(updates, Row.wrapEncoded(encoded), 1);
-            }
-            if (updates.getLength() >= BATCH_BYTES) {
-                addBatch(updates);
+    /** Builds the contents at {@code timestamp} from {@code rows}, and closes them. */
+    public void buildBaseLayer(RetainedLayers rows, long timestamp) {
+        try (rows) {
+            Cursor cursor = rows.openSnapshot(timestamp).openCursor();
+            for (boolean found = cursor.seek(new byte[0]); found && !isStopped; found = cursor.next()) {
+                byte[] encoded = cursor.copyValue();
+                if (encoded != null) {
+                    addUpdate(encoded, 1);
+                }
             }
         }
-        if (updates.getLength() > 0) {
-            addBatch(updates);
-        }
-        List<Run> runs = Objects.requireNonNull(DeltaBatch.collectRuns(batches, target.getId()));
-        target.getKeyspace().addBaseLayer(runs, rows.getTimestamp());
+        finishLayer(runs -> target.getKeyspace().addBaseLayer(runs, timestamp));
     }
 
-    private void addBatch(ByteWriter updates) {
+    /** Adds the changes in {@code range}, which the history must retain. */
+    public void catchUp(Coverage.TimestampRange range) {
+        try (RetainedLayers history = table.getHistory().keyspace().retainLayers()) {
+            if (history == null) {
+                return;
+            }
+            byte[] start = ChangeHistory.encodePosition(range.first(), new byte[0]);
+            ChangeHistory.scanLayers(history.layers(), start, range.last(), change -> {
+                DiffList.forEach(change.readValue(), this::addUpdate);
+                return !isStopped;
+            });
+        }
+        finishLayer(target.getKeyspace()::finishCatchUp);
+    }
+
+    private void addUpdate(byte[] encodedRow, long diff) {
+        LogFormat.writeUpdate(batch, Row.wrapEncoded(encodedRow), diff);
+        if (batch.getLength() >= MAX_BATCH_BYTES) {
+            deriveBatch();
+        }
+    }
+
+    private void deriveBatch() {
+        inputBytes += batch.getLength();
+        ChunkCursor updates = new ChunkCursor(table, List.of(Bytes.wrap(batch.toByteArray())));
+        batch.reset();
+        boolean isComplete = false;
+        while (!isComplete && mayContinue()) {
+            WorkBudget budget = new WorkBudget(deltas.getByteCount() + MAX_BATCH_OUTPUT_BYTES, MAX_BATCH_NANOS);
+            isComplete = target.tryWriteDeltas(updates, deltas, budget);
+        }
+    }
+
+    private boolean mayContinue() {
         directory.checkOpen();
-        batches.add(DeltaBatch.write(directory, table, List.of(target), List.of(Bytes.wrap(updates.toByteArray()))));
-        updates.reset();
-        List<DeltaBatch> inputs = DeltaBatch.selectMergeInputs(batches);
-        if (!inputs.isEmpty()) {
-            batches.removeAll(inputs);
-            batches.add(DeltaBatch.merge(directory, List.of(target), inputs));
-            inputs.forEach(batch -> batch.releaseRuns(directory));
+        if (!isStopped && isDiskScarce()) {
+            LOGGER.warn(
+                    "index or view {} of table {} is not stored in {}, because it would fill the disk; reads scan the table until the next restart",
+                    target.getId(),
+                    table.getDefinition().name(),
+                    directory.getPath());
+            isStopped = true;
+        }
+        isStopped |= target.getKeyspace().isDropped();
+        return !isStopped;
+    }
+
+    /** Merging the layer will need as much space again. */
+    private boolean isDiskScarce() {
+        long outputBytes = deltas.getByteCount();
+        if (outputBytes < Math.max(MIN_GUARDED_BYTES, MIN_GUARDED_WIDENING_FACTOR * inputBytes)) {
+            return false;
+        }
+        File disk = directory.getPath().toFile();
+        return disk.getUsableSpace() < outputBytes + disk.getTotalSpace() / RESERVED_DISK_DIVISOR;
+    }
+
+    private void finishLayer(Consumer<List<Run>> consumer) {
+        deriveBatch();
+        if (isStopped) {
+            deltas.discardRuns();
+            target.getKeyspace().abandon();
+        } else {
+            consumer.accept(deltas.finishRuns());
         }
     }
 }

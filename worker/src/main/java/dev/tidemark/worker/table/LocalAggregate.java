@@ -1,22 +1,38 @@
 package dev.tidemark.worker.table;
 
+import com.google.common.hash.Hashing;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.RowSizeLimit;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.worker.store.DeltaBuffer;
+import dev.tidemark.worker.store.DeltaSorter;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The additive rows of a {@link TableDefinition.LocalAccumulation} over one partition, ordered by their key columns. */
+/**
+ * The additive rows of a {@link TableDefinition.LocalAccumulation} over one partition, ordered by their key columns as far
+ * as {@link DerivedKeys} stores them.
+ */
 public final class LocalAggregate implements DerivedKeyspace {
     /** Separates a key from its representation, and sorts before every value. */
     private static final int REPRESENTATION_MARKER = 0;
+
+    /** Counts the rows that were too large to store. It follows all other keys, so no scan returns it. */
+    private static final Bytes OVERSIZED_ROWS_KEY = KeyCodec.getPrefixEnd(Bytes.EMPTY);
+
+    /** The heap of one group of an {@link Accumulator} besides its values. */
+    private static final int GROUP_OVERHEAD_BYTES = 128;
 
     private final TableDefinition.LocalAccumulation definition;
     private final Keyspace keyspace;
@@ -25,7 +41,7 @@ public final class LocalAggregate implements DerivedKeyspace {
     LocalAggregate(TableDefinition.LocalAccumulation definition, Keyspace keyspace) {
         this.definition = definition;
         this.keyspace = keyspace;
-        this.applyAccumulator = new Accumulator(definition.accumulation());
+        this.applyAccumulator = createAccumulator();
     }
 
     static KeyspaceOptions createOptions(int keyWidth) {
@@ -46,44 +62,102 @@ public final class LocalAggregate implements DerivedKeyspace {
         return keyspace;
     }
 
+    /**
+     * Returns whether a row at {@code timestamp} was too large to store. Its keys are then unknown, so only the table can
+     * tell whether a read selects it.
+     */
+    public boolean hasOversizedRows(long timestamp) {
+        return keyspace.openSnapshot(timestamp).get(OVERSIZED_ROWS_KEY.getArray()) != null;
+    }
+
     @Override
-    public void applyChanges(List<RowChange> changes, long timestamp) {
+    public long tryApplyChanges(List<RowChange> changes, long timestamp, WorkBudget budget) {
         for (RowChange change : changes) {
-            if (change.oldRow() != null) {
-                applyAccumulator.add(change.oldRow(), -1);
-            }
-            if (change.newRow() != null) {
-                applyAccumulator.add(change.newRow(), 1);
+            if (!tryAccumulate(change.oldRow(), -1, budget) || !tryAccumulate(change.newRow(), 1, budget)) {
+                applyAccumulator.drain();
+                return BUDGET_EXCEEDED;
             }
         }
-        for (Update group : applyAccumulator.drain()) {
-            keyspace.add(encodeKey(group.row()), timestamp, group.row().getEncoded());
-        }
+        long byteCount = estimateBytes(applyAccumulator);
+        drainGroups(applyAccumulator, (key, value) -> keyspace.add(key, timestamp, value));
+        return byteCount;
     }
 
     @Override
-    public void writeDeltas(ChunkCursor updates, DeltaBuffer deltas) {
-        Accumulator accumulator = new Accumulator(definition.accumulation());
+    public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, WorkBudget budget) {
+        Accumulator accumulator = createAccumulator();
+        BiConsumer<byte[], byte[]> output =
+                (key, value) -> deltas.reserveEntry().add(key, value);
         while (updates.next()) {
-            accumulator.add(updates.copyRow(), updates.getDiff());
+            accumulator.add(updates.copyFullRow(), updates.getDiff());
+            if (accumulator.isFull()) {
+                drainGroups(accumulator, output);
+            }
+            if (!budget.allowsBytes(deltas.getByteCount()) || !budget.allowsRow()) {
+                drainGroups(accumulator, output);
+                return false;
+            }
         }
+        drainGroups(accumulator, output);
+        return true;
+    }
+
+    private Accumulator createAccumulator() {
+        return new Accumulator(definition.accumulation(), RowSizeLimit.VIEW);
+    }
+
+    private boolean tryAccumulate(@Nullable Row row, long diff, WorkBudget budget) {
+        if (row == null) {
+            return true;
+        }
+        applyAccumulator.add(row, diff);
+        return budget.allowsBytes(estimateBytes(applyAccumulator)) && budget.allowsRow();
+    }
+
+    private static long estimateBytes(Accumulator accumulator) {
+        return accumulator.getValueBytes() + (long) GROUP_OVERHEAD_BYTES * accumulator.getGroupCount();
+    }
+
+    /** Passes the key and the additive row of each group to {@code output}. */
+    private void drainGroups(Accumulator accumulator, BiConsumer<byte[], byte[]> output) {
         for (Update group : accumulator.drain()) {
-            deltas.add(encodeKey(group.row()), group.row().getEncoded());
+            output.accept(encodeKey(group.row()), group.row().getEncoded());
+            if (!(group.row().get(getKeyWidth()) instanceof Long)) {
+                AdditiveRows.getCount(group.row(), getKeyWidth()).forEachError((error, rowCount) -> {
+                    if (error.state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+                        @Nullable Object[] counter = new Object[getKeyWidth() + 1];
+                        counter[getKeyWidth()] = rowCount;
+                        output.accept(
+                                OVERSIZED_ROWS_KEY.getArray(), Row.of(counter).getEncoded());
+                    }
+                });
+            }
         }
     }
 
-    /** Keeps apart equal keys that print differently, such as 1.0 and 1.00, as an {@link Accumulator} does. */
+    /**
+     * Keeps apart equal keys that print differently, such as 1.0 and 1.00, as an {@link Accumulator} does. A hash keeps
+     * apart the keys that are truncated.
+     */
     private byte[] encodeKey(Row additiveRow) {
         ByteWriter writer = new ByteWriter(32);
         boolean isCanonical = true;
         for (int index = 0; index < getKeyWidth(); index++) {
             Object value = additiveRow.get(index);
-            KeyCodec.writeValue(writer, value);
+            DerivedKeys.writeValue(writer, 0, value);
             isCanonical &= value == null || value instanceof Long || value instanceof String;
         }
-        if (!isCanonical) {
-            writer.writeByte(REPRESENTATION_MARKER);
-            writer.writeBytes(additiveRow.slice(0, getKeyWidth()).getEncoded());
+        if (isCanonical && writer.getLength() < DerivedKeys.MAX_COLUMN_BYTES) {
+            return writer.toByteArray();
+        }
+        byte[] representation = additiveRow.slice(0, getKeyWidth()).getEncoded();
+        writer.writeByte(REPRESENTATION_MARKER);
+        if (writer.getLength() + representation.length < DerivedKeys.MAX_COLUMN_BYTES) {
+            writer.writeBytes(representation);
+        } else {
+            // No representation is empty, so this length distinguishes a hash.
+            writer.writeUnsigned(0);
+            writer.writeBytes(Hashing.sha256().hashBytes(representation).asBytes());
         }
         return writer.toByteArray();
     }

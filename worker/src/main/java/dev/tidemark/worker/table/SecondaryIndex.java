@@ -2,31 +2,42 @@ package dev.tidemark.worker.table;
 
 import com.google.common.primitives.Ints;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaBuffer;
+import dev.tidemark.worker.store.DeltaSorter;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.ValueKind;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An exact, versioned index. A key is the indexed columns followed by the primary key, and its value is the length of
- * that primary key. It holds no other columns, so most updates of a row do not touch it.
+ * An exact, versioned index. A key is the indexed columns, as far as {@link DerivedKeys} stores them, followed by the
+ * primary key, and its value is the length of that primary key.
+ * It holds no other columns, so most updates of a row do not touch it.
  */
 public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace) implements DerivedKeyspace {
     static final KeyspaceOptions OPTIONS =
             new KeyspaceOptions(ValueKind.REPLACING, false, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
 
+    private record Entry(Bytes key, @Nullable Bytes value) {}
+
     /** Returns the primary key of the row that the index entry {@code entry} refers to. */
     public static byte[] getPrimaryKey(Cursor entry) {
         return entry.copyKeySuffix((int) entry.readValue().readUnsigned());
+    }
+
+    /** Returns whether an entry may be out of order among its neighbors, because its columns were not stored whole. */
+    public static boolean isTruncated(int indexKeyLength, byte[] primaryKey) {
+        return indexKeyLength - primaryKey.length >= DerivedKeys.MAX_COLUMN_BYTES;
     }
 
     public static byte[] getPrimaryKey(byte[] indexKey, byte[] indexValue) {
@@ -45,8 +56,10 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
     }
 
     @Override
-    public void applyChanges(List<RowChange> changes, long timestamp) {
+    public long tryApplyChanges(List<RowChange> changes, long timestamp, WorkBudget budget) {
         ByteWriter scratch = new ByteWriter(32);
+        List<Entry> entries = new ArrayList<>();
+        long byteCount = 0;
         for (RowChange change : changes) {
             byte[] primaryKey = change.key().getArray();
             byte[] oldKey = change.oldRow() == null ? null : encodeKey(change.oldRow(), primaryKey, scratch);
@@ -55,32 +68,51 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
                 continue;
             }
             if (oldKey != null) {
-                keyspace.put(oldKey, timestamp, null);
+                entries.add(new Entry(Bytes.wrap(oldKey), null));
+                byteCount += oldKey.length + ENTRY_OVERHEAD_BYTES;
             }
             if (newKey != null) {
-                keyspace.put(newKey, timestamp, encodeValue(primaryKey, scratch));
+                entries.add(new Entry(Bytes.wrap(newKey), Bytes.wrap(encodeValue(primaryKey, scratch))));
+                byteCount += newKey.length + ENTRY_OVERHEAD_BYTES;
+            }
+            if (!budget.allowsBytes(byteCount)) {
+                return BUDGET_EXCEEDED;
             }
         }
+        for (Entry entry : entries) {
+            keyspace.put(
+                    entry.key().getArray(),
+                    timestamp,
+                    entry.value() == null ? null : entry.value().getArray());
+        }
+        return byteCount;
     }
 
     @Override
-    public void writeDeltas(ChunkCursor updates, DeltaBuffer deltas) {
+    public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, WorkBudget budget) {
         int[] columns = Ints.toArray(definition.columns());
         ByteWriter value = new ByteWriter(16);
         while (updates.next()) {
-            ByteWriter key = deltas.startKey();
-            updates.writeKey(key, columns);
+            DeltaBuffer buffer = deltas.reserveEntry();
+            ByteWriter key = buffer.startKey();
+            updates.writeDerivedKey(key, columns);
             int primaryKeyOffset = key.getLength();
             updates.writePrimaryKey(key);
             value.reset();
             value.writeUnsigned(key.getLength() - primaryKeyOffset);
-            DiffList.write(deltas.startValue(), value.getArray(), 0, value.getLength(), updates.getDiff());
+            DiffList.write(buffer.startValue(), value.getArray(), 0, value.getLength(), updates.getDiff());
+            if (!budget.allowsBytes(deltas.getByteCount())) {
+                return false;
+            }
         }
+        return true;
     }
 
     private byte[] encodeKey(Row row, byte[] primaryKey, ByteWriter scratch) {
         scratch.reset();
-        KeyCodec.writeColumns(scratch, row, definition.columns());
+        for (int column : definition.columns()) {
+            DerivedKeys.writeValue(scratch, 0, row.get(column));
+        }
         scratch.writeRaw(primaryKey, 0, primaryKey.length);
         return scratch.toByteArray();
     }

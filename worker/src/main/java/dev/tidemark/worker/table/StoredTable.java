@@ -1,19 +1,22 @@
 package dev.tidemark.worker.table;
 
 import com.google.common.base.Verify;
+import com.google.common.collect.Lists;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaBuffer;
+import dev.tidemark.worker.store.DeltaSorter;
 import dev.tidemark.worker.store.DiffList;
+import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.ValueKind;
@@ -77,6 +80,23 @@ public final class StoredTable implements DeltaTarget {
         return derivedKeyspaces;
     }
 
+    public @Nullable DerivedKeyspace findDerivedKeyspace(int id) {
+        return derivedKeyspaces.stream()
+                .filter(derived -> derived.getId() == id)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns {@code horizon}, or an earlier one if a derived keyspace has yet to catch up on older history. */
+    public Horizon getHistoryHorizon(Horizon horizon) {
+        long since = horizon.since();
+        for (DerivedKeyspace derived : derivedKeyspaces) {
+            Coverage coverage = derived.getKeyspace().getCoverage();
+            since = coverage.isAbandoned() ? since : Math.min(since, coverage.getFirstMissingTimestamp() - 1);
+        }
+        return since == horizon.since() ? horizon : new Horizon(since, horizon.expiryTimestamp());
+    }
+
     /** Returns the rows and the derived keyspaces. */
     public List<DeltaTarget> getDeltaTargets() {
         return deltaTargets;
@@ -93,18 +113,18 @@ public final class StoredTable implements DeltaTarget {
 
     /** Pads or cuts {@code row} to the first {@code columnCount} columns. A row of that width is not decoded. */
     public Row resizeRow(Row row, int columnCount) {
-        long width = new ByteReader(row.getEncoded()).readUnsigned();
+        int width = row.getWidth();
         if (width == columnCount) {
             return row;
         }
         @Nullable Object[] values = Arrays.copyOf(row.getValues(), columnCount);
-        for (int column = (int) width; column < columnCount; column++) {
+        for (int column = width; column < columnCount; column++) {
             values[column] = definition.columns().get(column).missingValue();
         }
         return Row.of(values);
     }
 
-    /** Applies the changes of the transaction at {@code timestamp}. Apply thread only. */
+    /** Applies the transaction at {@code timestamp} to the rows and the history. Apply thread only. */
     public void applyChanges(List<RowChange> changes, long timestamp) {
         ByteWriter diffList = new ByteWriter(128);
         for (RowChange change : isAdditive() ? sumByKey(changes) : changes) {
@@ -125,18 +145,17 @@ public final class StoredTable implements DeltaTarget {
             }
             history.appendChange(key, timestamp, diffList.toByteArray());
         }
-        if (!derivedKeyspaces.isEmpty()) {
-            List<RowChange> fullChanges = changes.stream().map(this::padChange).toList();
-            derivedKeyspaces.forEach(derived -> derived.applyChanges(fullChanges, timestamp));
-        }
     }
 
-    /** Applies the sum of the staged updates in {@code chunks} as the transaction at {@code timestamp}. Apply thread only. */
-    public void applyChunks(List<Bytes> chunks, long timestamp) {
+    /** Returns a view of {@code changes} whose rows have all columns. */
+    public List<RowChange> padChanges(List<RowChange> changes) {
+        return Lists.transform(changes, this::padChange);
+    }
+
+    /** Returns the sum of the staged updates in {@code chunks} as the changes of one transaction. */
+    public List<RowChange> sumChunks(List<Bytes> chunks) {
         Multiset<Row> updates = new Multiset<>();
-        int columnCount = definition.columns().size();
-        chunks.forEach(chunk ->
-                LogFormat.readUpdates(chunk, (row, diff) -> updates.add(resizeRow(row, columnCount), diff)));
+        chunks.forEach(chunk -> LogFormat.readUpdates(chunk, updates::add));
         int keyWidth = definition.primaryKey().size();
         List<RowChange> additions = new ArrayList<>();
         Map<Bytes, RowChange> changes = new TreeMap<>();
@@ -153,7 +172,7 @@ public final class StoredTable implements DeltaTarget {
                         StoredTable::pairChanges);
             }
         });
-        applyChanges(isAdditive() ? additions : List.copyOf(changes.values()), timestamp);
+        return isAdditive() ? additions : List.copyOf(changes.values());
     }
 
     /** The history has one position per key and timestamp, so repeated additions to a key must become one. */
@@ -182,18 +201,20 @@ public final class StoredTable implements DeltaTarget {
     }
 
     @Override
-    public void writeDeltas(ChunkCursor updates, DeltaBuffer deltas) {
+    public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, WorkBudget budget) {
         int keyWidth = definition.primaryKey().size();
         while (updates.next()) {
-            updates.writePrimaryKey(deltas.startKey());
+            DeltaBuffer buffer = deltas.reserveEntry();
+            updates.writePrimaryKey(buffer.startKey());
             if (isAdditive()) {
-                byte[] addition = AdditiveRows.multiply(updates.copyRow(), updates.getDiff(), keyWidth)
+                byte[] addition = AdditiveRows.multiply(updates.copyFullRow(), updates.getDiff(), keyWidth)
                         .getEncoded();
-                deltas.startValue().writeRaw(addition, 0, addition.length);
+                buffer.startValue().writeRaw(addition, 0, addition.length);
             } else {
-                updates.writeDiffList(deltas.startValue());
+                updates.writeDiffList(buffer.startValue());
             }
         }
+        return true;
     }
 
     /** Detects a stale commit where that needs no file access, which is on the rows that change most often. */

@@ -1,0 +1,119 @@
+package dev.tidemark.worker.partition;
+
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.worker.store.Coverage;
+import dev.tidemark.worker.store.RetainedLayers;
+import dev.tidemark.worker.store.Run;
+import dev.tidemark.worker.table.DeltaBatch;
+import dev.tidemark.worker.table.DerivedKeyspace;
+import dev.tidemark.worker.table.DerivedKeyspaceBuilder;
+import dev.tidemark.worker.table.StoredTable;
+import dev.tidemark.worker.table.WorkBudget;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps the indexes and accumulations of a replica up to date. However much they widen rows, one log entry adds a bounded
+ * number of bytes to their memtables: what exceeds that is deferred to a background catch-up, during which reads scan the
+ * table. Apply thread only.
+ */
+final class DerivedKeyspaceUpdater {
+    /** The processor time of one transaction's changes to one keyspace. */
+    private static final long MAX_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private final ReplicaTasks tasks;
+
+    /** The id of the table of each keyspace that has deferred changes, by the id of that keyspace. */
+    private final Int2IntMap deferredKeyspaces = new Int2IntOpenHashMap();
+
+    private long entryBytes;
+
+    DerivedKeyspaceUpdater(ReplicaTasks tasks) {
+        this.tasks = tasks;
+    }
+
+    /** Applies or defers the transaction at {@code timestamp}, which the history of {@code table} has. */
+    void applyChanges(StoredTable table, List<RowChange> changes, long timestamp) {
+        for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
+            if (derived.getKeyspace().getCoverage().isDeferred()) {
+                continue;
+            }
+            // One keyspace may take only half of what is left, so that it is deferred before the others are.
+            long maxBytes = (tasks.pools().getMemtableLimitBytes() - entryBytes) / 2;
+            long byteCount = derived.tryApplyChanges(
+                    table.padChanges(changes), timestamp, new WorkBudget(maxBytes, MAX_APPLY_NANOS));
+            if (byteCount == DerivedKeyspace.BUDGET_EXCEEDED) {
+                deferChanges(table, derived, timestamp);
+            } else {
+                entryBytes += byteCount;
+            }
+        }
+    }
+
+    /** Commits or defers {@code batches}, which the history of {@code table} has at {@code timestamp}. */
+    void commitBatches(StoredTable table, List<DeltaBatch> batches, long timestamp) {
+        for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
+            List<Run> runs = DeltaBatch.collectRuns(batches, derived.getId());
+            if (runs == null || derived.getKeyspace().getCoverage().isDeferred()) {
+                deferChanges(table, derived, timestamp);
+            } else {
+                derived.getKeyspace().commitDeltas(runs, timestamp);
+            }
+        }
+    }
+
+    /** Starts the budget of the next entry, and returns the bytes that were added to memtables since the last call. */
+    long finishEntry() {
+        long byteCount = entryBytes;
+        entryBytes = 0;
+        return byteCount;
+    }
+
+    /** Starts to build {@code derived} from the rows at {@code timestamp}, the last that {@code table} has applied. */
+    void startBuild(StoredTable table, DerivedKeyspace derived, long timestamp) {
+        if (table.getKeyspace().getLayers().stream().allMatch(layer -> layer.getEntryCount() == 0)) {
+            derived.getKeyspace().addBaseLayer(List.of(), timestamp);
+            return;
+        }
+        RetainedLayers rows = Objects.requireNonNull(table.getKeyspace().retainLayers());
+        tasks.executeWithOwnedRuns(
+                tasks.pools().builds, () -> createBuilder(table, derived).buildBaseLayer(rows, timestamp));
+    }
+
+    /** Starts the catch-ups that can start, up to the applied {@code timestamp}, and returns whether there were any. */
+    boolean startCatchUps(Map<Integer, StoredTable> tables, long timestamp) {
+        if (deferredKeyspaces.isEmpty()) {
+            return false;
+        }
+        boolean hasStarted = false;
+        for (int keyspaceId : deferredKeyspaces.keySet().toIntArray()) {
+            StoredTable table = tables.get(deferredKeyspaces.get(keyspaceId));
+            DerivedKeyspace derived = table == null ? null : table.findDerivedKeyspace(keyspaceId);
+            if (table == null
+                    || derived == null
+                    || derived.getKeyspace().getCoverage().isAbandoned()) {
+                deferredKeyspaces.remove(keyspaceId);
+            } else if (derived.getKeyspace().startCatchUp(timestamp) instanceof Coverage.TimestampRange range) {
+                deferredKeyspaces.remove(keyspaceId);
+                tasks.executeWithOwnedRuns(
+                        tasks.pools().catchUps,
+                        () -> createBuilder(table, derived).catchUp(range));
+                hasStarted = true;
+            }
+        }
+        return hasStarted;
+    }
+
+    private DerivedKeyspaceBuilder createBuilder(StoredTable table, DerivedKeyspace derived) {
+        return new DerivedKeyspaceBuilder(tasks.directory(), table, derived);
+    }
+
+    private void deferChanges(StoredTable table, DerivedKeyspace derived, long timestamp) {
+        derived.getKeyspace().deferChanges(timestamp);
+        deferredKeyspaces.put(derived.getId(), table.getId());
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tidemark.worker.table;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bounds the output and the processor time of deriving one keyspace's changes on a thread that other tables wait for. The
+ * result of a read never depends on it, so it need not be deterministic. One thread uses it.
+ */
+public final class WorkBudget {
+    /** The processor time of a thread costs a system call, so it is measured only after this much wall time. */
+    private static final long UNMEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** An update of one row has two sides, and reads no clock. */
+    private static final int UNTIMED_ROW_COUNT = 2;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private final long maxBytes;
+    private final long maxProcessorNanos;
+    private long rowCount;
+    private long nextMeasurementNanos;
+    private long startProcessorNanos = -1;
+
+    public WorkBudget(long maxBytes, long maxProcessorNanos) {
+        this.maxBytes = maxBytes;
+        this.maxProcessorNanos = maxProcessorNanos;
+    }
+
+    /** Returns whether an output of {@code byteCount} bytes in all is allowed. */
+    boolean allowsBytes(long byteCount) {
+        return byteCount <= maxBytes;
+    }
+
+    /** Returns whether there is time for another row whose cost is not known. */
+    boolean allowsRow() {
+        if (++rowCount <= UNTIMED_ROW_COUNT) {
+            return true;
+        }
+        long nowNanos = System.nanoTime();
+        if (rowCount == UNTIMED_ROW_COUNT + 1) {
+            nextMeasurementNanos = nowNanos + UNMEASURED_NANOS;
+        }
+        if (nowNanos - nextMeasurementNanos < 0) {
+            return true;
+        }
+        nextMeasurementNanos = nowNanos + UNMEASURED_NANOS;
+        long processorNanos = THREADS.getCurrentThreadCpuTime();
+        startProcessorNanos = startProcessorNanos < 0 ? processorNanos : startProcessorNanos;
+        return processorNanos - startProcessorNanos <= maxProcessorNanos;
+    }
+}
