@@ -65,15 +65,17 @@ final class Frames {
             sink.accept(writer -> writeReason(writer, NOT_DELIVERED, "cannot decode the request: " + failure));
             return;
         }
-        handler.invoke(request)
-                .whenComplete((response, failure) -> sink.accept(writer -> {
-                    if (failure == null) {
-                        writer.writeByte(SUCCEEDED);
-                        handler.endpoint().responseCodec().write(writer, response);
-                    } else {
-                        writeFailure(writer, handler.translateFailure(failure));
-                    }
-                }));
+        handler.invoke(request).whenComplete((response, failure) -> {
+            if (failure != null) {
+                sink.accept(writer -> writeFailure(writer, handler.translateFailure(failure)));
+                return;
+            }
+            Consumer<ByteWriter> encoder = writer -> {
+                writer.writeByte(SUCCEEDED);
+                handler.endpoint().responseCodec().write(writer, response);
+            };
+            sink.accept(handler.budget() == null ? encoder : handler.budget().trackResponse(response, encoder));
+        });
     }
 
     private static void writeReason(ByteWriter writer, int status, String reason) {

@@ -20,8 +20,10 @@ final class HandlerRegistry {
         return endpoint.name().hashCode();
     }
 
-    <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> function) {
-        Handler<?, ?> existing = handlers.putIfAbsent(getEndpointId(endpoint), new Handler<>(endpoint, function));
+    <Q, R> void register(
+            Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> function, @Nullable ResponseBudget<R> budget) {
+        Handler<?, ?> existing =
+                handlers.putIfAbsent(getEndpointId(endpoint), new Handler<>(endpoint, function, budget));
         if (existing != null) {
             throw new IllegalStateException("endpoint %s has the same identifier as the registered endpoint %s"
                     .formatted(endpoint.name(), existing.endpoint().name()));
@@ -34,7 +36,10 @@ final class HandlerRegistry {
     }
 
     /** The function that serves one endpoint. */
-    record Handler<Q, R>(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> function) {
+    record Handler<Q, R>(
+            Endpoint<Q, R> endpoint,
+            Function<Q, CompletableFuture<R>> function,
+            @Nullable ResponseBudget<R> budget) {
         /** Runs the function, and reports an exception that it throws through the future. */
         CompletableFuture<R> invoke(Q request) {
             try {

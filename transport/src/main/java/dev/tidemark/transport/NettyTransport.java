@@ -124,7 +124,13 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
 
     @Override
     public <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler) {
-        registry.register(endpoint, handler);
+        registry.register(endpoint, handler, null);
+    }
+
+    @Override
+    public <Q, R> void register(
+            Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler, ResponseBudget<R> budget) {
+        registry.register(endpoint, handler, budget);
     }
 
     @Override

@@ -20,4 +20,10 @@ public interface Transport {
     <Q, R> CompletableFuture<R> call(NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis);
 
     <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler);
+
+    /** Like {@link #register(Endpoint, Function)}. A transport that queues responses counts them in {@code budget}. */
+    default <Q, R> void register(
+            Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler, ResponseBudget<R> budget) {
+        register(endpoint, handler);
+    }
 }

@@ -141,7 +141,7 @@ public final class InMemoryNetwork implements AutoCloseable {
 
         @Override
         public <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler) {
-            registry.register(endpoint, handler);
+            registry.register(endpoint, handler, null);
         }
     }
 }

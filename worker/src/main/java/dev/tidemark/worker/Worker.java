@@ -75,8 +75,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 new SharedFollower(feed, applier, waiters),
                 pools,
                 this::listPeers);
-        reads = new ReadService(
-                this, waiters, BackgroundPools.limitThreadCount(options.threadCount(), options.memoryBytes()), meters);
+        reads = new ReadService(this, waiters, options.threadCount(), options.memoryBytes(), meters);
         checkpointServer = new CheckpointServer(directory.resolve("leases"), this, transport);
     }
 
@@ -88,7 +87,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("opening the worker directory " + options.directory() + " failed", e);
         }
-        transport.register(WorkerProtocol.READ, worker.reads::read);
+        transport.register(WorkerProtocol.READ, worker.reads::read, worker.reads.getResponseBudget());
         transport.register(WorkerProtocol.VALIDATE_STAGE, worker.reads::validateStage);
         transport.register(WorkerProtocol.PREPARE_STAGE, worker.reads::prepareStage);
         worker.registerGauges(meters);

@@ -14,10 +14,12 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The tables of the tests: {@code items (id, category, amount, label)} and an accumulation table. */
 public final class TestSchema {
@@ -32,6 +34,15 @@ public final class TestSchema {
     /** Counts the items and sums their amounts by category. */
     public static final Accumulation AMOUNT_BY_CATEGORY =
             new Accumulation(null, List.of(createColumn(CATEGORY)), List.of(createColumn(AMOUNT)));
+
+    /** Groups the items by category, amount and 12 copies of the label. */
+    public static final Accumulation REPEATED_LABELS = new Accumulation(
+            null,
+            Stream.concat(
+                            Stream.of(createColumn(CATEGORY), createColumn(AMOUNT)),
+                            Collections.nCopies(12, new Expression.Column(LABEL, SqlType.TEXT)).stream())
+                    .toList(),
+            List.of());
 
     public static final List<ColumnDefinition> ITEM_COLUMNS = List.of(
             ColumnDefinition.of("id", SqlType.INT8).withNotNull(true),

@@ -95,14 +95,23 @@ public final class KeyCodec {
                 writeInteger(writer, interval.getSpanMicros());
             }
             case Row row -> {
-                writer.writeByte(PRESENT);
+                startRow(writer);
                 for (Object element : row.getValues()) {
                     writeValue(writer, element);
                 }
-                writer.writeByte(TERMINATOR);
+                finishRow(writer);
             }
             default -> throw new IllegalArgumentException(value.getClass() + " does not represent a SQL value");
         }
+    }
+
+    /** Starts the key of a {@link Row} value. The keys of its elements and {@link #finishRow} follow. */
+    public static void startRow(ByteWriter writer) {
+        writer.writeByte(PRESENT);
+    }
+
+    public static void finishRow(ByteWriter writer) {
+        writer.writeByte(TERMINATOR);
     }
 
     /** Writes the key of the next value of {@code reader}, which is in the encoding of {@link ValueCodec}. */

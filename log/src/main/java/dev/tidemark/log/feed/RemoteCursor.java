@@ -5,6 +5,7 @@ import dev.tidemark.log.LogFeed;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,11 +38,15 @@ final class RemoteCursor implements LogFeed.Cursor {
 
     private static final long REQUEST_TIMEOUT_MILLIS = 20_000;
     private static final long MAX_PREFETCH_BYTES = 16L << 20;
+    /** A worker that restarts has one cursor for each of its partitions. */
+    private static final long MAX_PREFETCH_BYTES_PER_PARTITION = 2L << 20;
+
     private static final int ENTRY_OVERHEAD_BYTES = 128;
     private static final Executor TICK_EXECUTOR = CompletableFuture.delayedExecutor(25, TimeUnit.MILLISECONDS);
 
     private final Transport transport;
     private final Supplier<List<NodeAddress>> replicas;
+    private final long maxPrefetchBytes;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition batchAvailable = lock.newCondition();
     private final Map<NodeAddress, Attempt> openAttempts = new HashMap<>();
@@ -62,6 +67,9 @@ final class RemoteCursor implements LogFeed.Cursor {
         this.transport = transport;
         this.replicas = replicas;
         this.position = position;
+        int partitionCount = BitSet.valueOf(position.partitions().getArray()).cardinality();
+        this.maxPrefetchBytes =
+                Math.min(MAX_PREFETCH_BYTES, MAX_PREFETCH_BYTES_PER_PARTITION * Math.max(1, partitionCount));
     }
 
     @Override
@@ -78,7 +86,7 @@ final class RemoteCursor implements LogFeed.Cursor {
                 return new LogFeed.Batch.Truncated();
             }
             entries = prefetchedEntries;
-            boolean wasFull = prefetchedBytes >= MAX_PREFETCH_BYTES;
+            boolean wasFull = prefetchedBytes >= maxPrefetchBytes;
             prefetchedEntries = new ArrayList<>();
             prefetchedBytes = 0;
             if (wasFull) {
@@ -130,10 +138,7 @@ final class RemoteCursor implements LogFeed.Cursor {
     }
 
     private @Nullable Attempt prepareAttempt(@Nullable NodeAddress replica) {
-        if (replica == null
-                || isClosed
-                || prefetchedBytes >= MAX_PREFETCH_BYTES
-                || truncatedReplicas.contains(replica)) {
+        if (replica == null || isClosed || prefetchedBytes >= maxPrefetchBytes || truncatedReplicas.contains(replica)) {
             return null;
         }
         Attempt attempt = new Attempt(replica, position, System.nanoTime());

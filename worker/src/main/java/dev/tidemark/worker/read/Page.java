@@ -72,6 +72,11 @@ final class Page {
         return timeExceeded || isFull();
     }
 
+    /** Returns the size of the rows and groups that are collected so far. */
+    long getByteCount() {
+        return byteCount + measureTopRows() + (accumulator == null ? 0 : accumulator.getValueBytes());
+    }
+
     boolean isFull() {
         return byteCount + measureTopRows() >= MAX_BYTES
                 || (accumulator != null

@@ -68,6 +68,10 @@ final class ReadExecution {
         return unfinished.isEmpty() || page.isFull();
     }
 
+    long getPageBytes() {
+        return page.getByteCount();
+    }
+
     WorkerProtocol.Rows buildResponse() {
         WorkerProtocol.Rows rows = page.buildResponse(List.copyOf(unfinished));
         if (request.write() == null) {

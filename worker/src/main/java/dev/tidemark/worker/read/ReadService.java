@@ -3,11 +3,16 @@ package dev.tidemark.worker.read;
 import com.google.common.base.VerifyException;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
+import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.UpdateBatch;
+import dev.tidemark.transport.ResponseBudget;
+import dev.tidemark.worker.partition.BackgroundPools;
 import dev.tidemark.worker.partition.BulkThreads;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -32,25 +37,43 @@ public final class ReadService implements AutoCloseable {
     private static final int MAX_INLINE_KEY_COUNT = 256;
     private static final int MAX_QUEUED_READS = 4096;
 
+    /** A read whose inline slice collected more than this starts over in the pool, so that the queues hold few rows. */
+    private static final int MAX_QUEUED_PAGE_BYTES = 4 << 10;
+
+    /** Pages that are not yet sent may take the worker's memory divided by this. */
+    private static final int RESPONSE_MEMORY_DIVISOR = 8;
+
+    private static final Duration UNSENT_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
+
     private final ReplicaLookup replicas;
     private final FrontierWaiters waiters;
     private final PageFaultMonitor pageFaults;
     private final ExecutorService lookUpPool;
     private final ExecutorService scanPool;
+    private final ResponseBudget<WorkerProtocol.ReadResponse> responseBudget;
     private final Counter readCounter;
     private final Counter scannedRowCounter;
     private final Counter refusalCounter;
 
-    public ReadService(ReplicaLookup replicas, FrontierWaiters waiters, int threadCount, MeterRegistry meters) {
-        this(replicas, waiters, threadCount, meters, PageFaultMonitor::readProcessFaultCount);
+    public ReadService(
+            ReplicaLookup replicas,
+            FrontierWaiters waiters,
+            int processorCount,
+            long memoryBytes,
+            MeterRegistry meters) {
+        this(replicas, waiters, processorCount, memoryBytes, meters, PageFaultMonitor::readProcessFaultCount);
     }
 
     ReadService(
             ReplicaLookup replicas,
             FrontierWaiters waiters,
-            int threadCount,
+            int processorCount,
+            long memoryBytes,
             MeterRegistry meters,
             LongSupplier faultCounter) {
+        int threadCount = BackgroundPools.limitThreadCount(processorCount, memoryBytes);
+        this.responseBudget = new ResponseBudget<>(
+                memoryBytes / RESPONSE_MEMORY_DIVISOR, UNSENT_RESPONSE_TIMEOUT, ReadService::estimateHeapBytes);
         this.pageFaults = new PageFaultMonitor(faultCounter);
         this.replicas = replicas;
         this.waiters = waiters;
@@ -62,6 +85,11 @@ public final class ReadService implements AutoCloseable {
         this.refusalCounter = meters.counter("tidemark.worker.reads.refused");
         FunctionCounter.builder("tidemark.worker.page.faults", faultCounter, LongSupplier::getAsLong)
                 .register(meters);
+    }
+
+    /** Returns the budget in which the transport must count the responses of {@link #read}. */
+    public ResponseBudget<WorkerProtocol.ReadResponse> getResponseBudget() {
+        return responseBudget;
     }
 
     /** Handles {@link WorkerProtocol#READ} without blocking. */
@@ -127,16 +155,48 @@ public final class ReadService implements AutoCloseable {
                 : 0;
         boolean startsInline = isFirstPage && keyCount <= MAX_INLINE_KEY_COUNT && !pageFaults.isDiskAccessLikely();
         if (startsInline && execution.runInlineSlice(INLINE_SLICE_NANOS)) {
-            completeRead(execution, response);
+            completeOrRepeatRead(request, execution, response);
             return;
         }
+        ReadExecution queued =
+                execution.getPageBytes() <= MAX_QUEUED_PAGE_BYTES ? execution : new ReadExecution(replicas, request);
         boolean isLookUp = isFirstPage
                 && (keyCount > 0
                         || request.afterTimestamp() != null
                         || ReadPathSelector.findStoredAccumulation(request.spec()) != null);
-        enqueueRequest(isLookUp ? lookUpPool : scanPool, response, () -> {
+        if (isLookUp) {
+            enqueueRequest(lookUpPool, response, () -> {
+                queued.runTimeSlice(PAGE_SLICE_NANOS);
+                completeOrRepeatRead(request, queued, response);
+            });
+        } else {
+            enqueueScan(queued, response);
+        }
+    }
+
+    /** Only the scan pool waits for memory, so that large pages never delay small ones. */
+    private void completeOrRepeatRead(
+            WorkerProtocol.ReadRequest request,
+            ReadExecution execution,
+            CompletableFuture<WorkerProtocol.ReadResponse> response) {
+        WorkerProtocol.Rows rows = execution.buildResponse();
+        if (responseBudget.allowsResponse(rows)) {
+            completeRead(rows, response);
+        } else {
+            enqueueScan(new ReadExecution(replicas, request), response);
+        }
+    }
+
+    private void enqueueScan(ReadExecution execution, CompletableFuture<WorkerProtocol.ReadResponse> response) {
+        enqueueRequest(scanPool, response, () -> {
+            try {
+                responseBudget.awaitCapacity();
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw ReadRefusal.createUnavailable("the worker is stopping");
+            }
             execution.runTimeSlice(PAGE_SLICE_NANOS);
-            completeRead(execution, response);
+            completeRead(execution.buildResponse(), response);
         });
     }
 
@@ -153,8 +213,23 @@ public final class ReadService implements AutoCloseable {
         });
     }
 
-    private void completeRead(ReadExecution execution, CompletableFuture<WorkerProtocol.ReadResponse> response) {
-        WorkerProtocol.Rows rows = execution.buildResponse();
+    private static long estimateHeapBytes(WorkerProtocol.ReadResponse response) {
+        if (!(response instanceof WorkerProtocol.Rows rows)) {
+            return 0;
+        }
+        long byteCount = UpdateBatch.estimateHeapBytes(rows.updates());
+        if (rows.changes() != null) {
+            byteCount += rows.changes().chunks().stream()
+                    .mapToLong(chunk -> chunk.updates().getLength())
+                    .sum();
+            byteCount += rows.changes().returningRows().stream()
+                    .mapToLong(Row::estimateHeapBytes)
+                    .sum();
+        }
+        return byteCount;
+    }
+
+    private void completeRead(WorkerProtocol.Rows rows, CompletableFuture<WorkerProtocol.ReadResponse> response) {
         readCounter.increment();
         scannedRowCounter.increment(rows.scannedRowCount());
         response.complete(rows);

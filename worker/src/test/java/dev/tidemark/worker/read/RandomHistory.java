@@ -16,8 +16,10 @@ import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
+import dev.tidemark.worker.table.DerivedKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -41,6 +43,8 @@ final class RandomHistory {
 
     final TestLog log = new TestLog(1);
     final int keyCount;
+    final Accumulation accumulation;
+    private final boolean isWide;
     private final Random random;
     private final List<ColumnDefinition> columns = new ArrayList<>(TestSchema.ITEM_COLUMNS);
     private final List<TableDefinition.Index> indexes = new ArrayList<>();
@@ -56,9 +60,12 @@ final class RandomHistory {
     private record OpenStage(
             Map<Long, Optional<Row>> targetRows, Multiset<Row> stagedItems, List<Update> stagedTotals) {}
 
-    RandomHistory(Random random) {
+    /** With {@code isWide}, labels exceed the keys that an index stores, and the accumulation widens rows past the budgets. */
+    RandomHistory(Random random, boolean isWide) {
         this.random = random;
-        this.keyCount = 20 + random.nextInt(1500);
+        this.isWide = isWide;
+        this.accumulation = isWide ? TestSchema.REPEATED_LABELS : TestSchema.AMOUNT_BY_CATEGORY;
+        this.keyCount = 20 + random.nextInt(isWide ? 400 : 1500);
         changeCatalog();
     }
 
@@ -170,7 +177,7 @@ final class RandomHistory {
                     nextId++, "index", INDEX_COLUMNS.get(random.nextInt(INDEX_COLUMNS.size()))));
         } else if (choice < 8) {
             accumulations.clear();
-            accumulations.add(new TableDefinition.LocalAccumulation(nextId++, TestSchema.AMOUNT_BY_CATEGORY));
+            accumulations.add(new TableDefinition.LocalAccumulation(nextId++, accumulation));
         } else if (choice < 9 && !indexes.isEmpty()) {
             indexes.remove(random.nextInt(indexes.size()));
         } else if (stages.isEmpty()) {
@@ -197,8 +204,16 @@ final class RandomHistory {
 
     private Row drawItem(long id) {
         Long category = random.nextInt(10) == 0 ? null : (long) random.nextInt(CATEGORY_COUNT);
-        String label = "a common prefix " + "x".repeat(random.nextInt(200) == 0 ? 2000 : random.nextInt(4));
+        String label = drawLabel();
         return padItem(Row.of(id, category, (long) random.nextInt(MAX_AMOUNT), label));
+    }
+
+    String drawLabel() {
+        if (!isWide) {
+            return "a common prefix " + "x".repeat(random.nextInt(200) == 0 ? 2000 : random.nextInt(4));
+        }
+        int length = random.nextInt(100) == 0 ? 70_000 : DerivedKeys.MAX_COLUMN_BYTES - 5 + random.nextInt(7);
+        return "x".repeat(length) + "\u0001a\u00e9".charAt(random.nextInt(3));
     }
 
     private Update drawTotal() {

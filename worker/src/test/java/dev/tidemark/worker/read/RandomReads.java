@@ -26,8 +26,14 @@ import java.util.stream.Stream;
 
 /** Draws read specs of every kind. */
 record RandomReads(Random random, RandomHistory history) {
-    private static final List<List<Integer>> CONDITION_COLUMNS =
-            List.of(List.of(ID), List.of(CATEGORY), List.of(AMOUNT), List.of(CATEGORY, AMOUNT), List.of(CATEGORY, ID));
+    private static final List<List<Integer>> CONDITION_COLUMNS = List.of(
+            List.of(ID),
+            List.of(CATEGORY),
+            List.of(AMOUNT),
+            List.of(CATEGORY, AMOUNT),
+            List.of(CATEGORY, ID),
+            List.of(LABEL),
+            List.of(LABEL, ID));
 
     ReadSpec drawSpec() {
         int choice = random.nextInt(10);
@@ -40,10 +46,7 @@ record RandomReads(Random random, RandomHistory history) {
             var stored =
                     new ReadSpec.StoredAccumulation(accumulations.getFirst().id(), moveToFirstColumn(condition), null);
             return new ReadSpec(
-                    TestSchema.ITEMS_ID,
-                    condition,
-                    null,
-                    new ReadSpec.Accumulate(TestSchema.AMOUNT_BY_CATEGORY, stored));
+                    TestSchema.ITEMS_ID, condition, null, new ReadSpec.Accumulate(history.accumulation, stored));
         }
         List<Integer> columns = CONDITION_COLUMNS.get(random.nextInt(CONDITION_COLUMNS.size()));
         Expression filter = new Expression.Comparison(
@@ -51,7 +54,7 @@ record RandomReads(Random random, RandomHistory history) {
                 TestSchema.createColumn(AMOUNT),
                 new Expression.Constant((long) random.nextInt(RandomHistory.MAX_AMOUNT), SqlType.INT8));
         ReadSpec.Reduction reduction = switch (random.nextInt(5)) {
-            case 0 -> new ReadSpec.Accumulate(TestSchema.AMOUNT_BY_CATEGORY, null);
+            case 0 -> new ReadSpec.Accumulate(history.accumulation, null);
             case 1, 2 -> new ReadSpec.TopRows(drawOrder(), random.nextInt(random.nextBoolean() ? 5 : 100), false);
             default -> null;
         };
@@ -75,7 +78,9 @@ record RandomReads(Random random, RandomHistory history) {
 
     private KeyCondition drawCondition(List<Integer> columns, UnaryOperator<Integer> valueCounts) {
         Supplier<Object[]> keys = () -> columns.stream()
-                .map(column -> (long) random.nextInt(random.nextInt(4) == 0 ? 4 : valueCounts.apply(column)))
+                .<Object>map(column -> column == LABEL
+                        ? history.drawLabel()
+                        : (Object) (long) random.nextInt(random.nextInt(4) == 0 ? 4 : valueCounts.apply(column)))
                 .toArray();
         int choice = random.nextInt(5);
         if (choice == 0) {

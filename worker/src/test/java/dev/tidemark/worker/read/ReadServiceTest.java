@@ -46,7 +46,7 @@ class ReadServiceTest {
         FrontierWaiters waiters = new FrontierWaiters();
         waiters.setFrontier(log.appendEntry());
         log.applyTo(replica.getReplica());
-        reads = new ReadService(replica, waiters, 1, new SimpleMeterRegistry(), faultCount::get);
+        reads = new ReadService(replica, waiters, 1, 64 << 20, new SimpleMeterRegistry(), faultCount::get);
     }
 
     @AfterEach

@@ -42,8 +42,17 @@ class ReplicaModelTest {
 
     @Property(tries = 8, seed = "20270107", shrinking = ShrinkingMode.OFF)
     void readsMatchModel(@ForAll long seed) throws IOException {
+        checkRandomHistory(seed, false);
+    }
+
+    @Property(tries = 4, seed = "20270108", shrinking = ShrinkingMode.OFF)
+    void readsOfTruncatedKeysAndDeferredChangesMatchModel(@ForAll long seed) throws IOException {
+        checkRandomHistory(seed, true);
+    }
+
+    private void checkRandomHistory(long seed, boolean isWide) throws IOException {
         random = new Random(seed);
-        history = new RandomHistory(random);
+        history = new RandomHistory(random, isWide);
         try (TestReplica first = new TestReplica();
                 TestReplica second = new TestReplica()) {
             replicas = List.of(first, second);
