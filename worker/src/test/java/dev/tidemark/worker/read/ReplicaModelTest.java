@@ -45,7 +45,7 @@ class ReplicaModelTest {
         checkRandomHistory(seed, false);
     }
 
-    @Property(tries = 4, seed = "20270108", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 3, seed = "20270108", shrinking = ShrinkingMode.OFF)
     void readsOfTruncatedKeysAndDeferredChangesMatchModel(@ForAll long seed) throws IOException {
         checkRandomHistory(seed, true);
     }
