@@ -1,6 +1,6 @@
 # The fault campaign
 
-The figures of the current version are in [docs/promises.md](../docs/promises.md). Each round before release 0.1.0 was twelve runs of 540 s, each on
+[docs/promises.md](../docs/promises.md) has the commands. Each round before release 0.1.0 was twelve runs of 540 s, each on
 a saturated virtual machine of 8 cores; speeds differ by up to a factor of 2 between those machines. From the third round on, five runs
 had `worker-down-seconds=2` and `history-retention-seconds=20`, so that faults also hit re-replication and truncation.
 
@@ -148,3 +148,101 @@ once each. The changed helpers made the power loss the more important one. The f
 
 In the run of abd1ff8, `freight` had 671 unknown outcomes, all resolved. On the five machines, 13 sweeps of 34d04c5 reached the socket timeout of 20 s;
 we did not trace them.
+
+## The figures in the manual of release 0.2.0
+
+### Fault campaign
+
+```sh
+bin/tidemark workload run history --data-dir "$(mktemp -d)" --nodes 5 --duration 540 --seed 1
+```
+
+Commit 34d04c5 had one run of 420 s on five nodes, with `--seed 3001 --rate 700`, on a shared machine of 32 cores at a load average
+of 17 to 89. It checked **407,923 statements under 27 faults, of all 15 [kinds](../docs/workload.md#faults), with no violation**. No operation took
+more than 10 s, and the slowest recovery took 23 s.
+
+The earlier commit abd1ff8 had these four runs, which together also injected every kind. They shared a machine of 32
+cores with other work, at a load average of 100 to 330, and ran at `--rate 1000`, the last at 500. *Short* runs set
+`worker-down-seconds=2` and `history-retention-seconds=20`, so that faults also hit re-replication and truncation.
+
+| Seed | Nodes | `--memory-mb` per node | Seconds | Statements checked | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 2001 | 5 | 2,000 | 510 | 153,506 | 15 | 0 |
+| 2002, short | 5 | 2,000 | 510 | 377,122 | 16 | 0 |
+| 2003 | 3 | 1,500 | 600 | 318,212 | 22 | 0 |
+| 1201, short | 3 | 1,000 | 420 | 80,276 | 11 | 0 |
+| Total | | | | 929,116 | 64 | 0 |
+
+They include 43,192 resubmissions and 797 sweeps, of which 108 took more than 10 s. The slowest recovery took 93 s.
+The sections above have the larger campaigns of release 0.1.0 and the bugs that campaigns found.
+
+### Upgrade
+
+Three nodes of release 0.1.0 with `freight` tables were killed with SIGKILL under `run history --url`, during a staged `COPY` and
+a sweep, and started with commit abd1ff8. The history verified across the restart. Every replica had the same `freight` tables and
+views, look-ups and resubmissions returned the same outcomes, the `COPY` left no rows, and a further `freight` run verified. This was
+one run; `ReleaseCompatibilityTest` opens a small data directory of each release.
+
+### Write stalls
+
+The target is 1 s at the median and 2 s at worst after one node is killed, paused or cut off. The `history` run of 34d04c5 met both.
+**On an overloaded machine, at abd1ff8, a fault of the leader missed the median, and in one `freight` run also the worst case.** On an idle machine,
+[killed nodes met both](../docs/performance.md#the-freight-workload) under the full `freight` load; pauses and partitions were not timed there.
+
+| Load | Load average | Faults | Count | Median | Worst |
+|---|---|---|---|---|---|
+| `history`, 34d04c5 | 17 to 89 | The leader | 5 | 0.71 s | 0.75 s |
+| | | Another node | 3 | 0.03 s | 0.05 s |
+| `history`, abd1ff8 | 100 to 330 | The leader | 7 | 1.08 s | 1.72 s |
+| | | Another node | 10 | 0.09 s | 1.40 s |
+| `freight`, first run | 200 to 330 | The leader | 7 | 1.74 s | 5.08 s |
+| | | A worker or follower | 7 | 0.06 s | 0.21 s |
+| `freight`, second run | 65 to 185 | The leader | 6 | 1.17 s | 1.58 s |
+| | | A worker or follower | 6 | 0.04 s | 0.05 s |
+
+For `history`, a stall is the longest interval in which no session receives a commit. The table omits `kill_minority`, whose
+worst stall was 0.82 s at 34d04c5 (one fault) and 2.07 s at abd1ff8 (five), and `kill_all`, which stalled writes for 16 and 19 s at 34d04c5.
+For `freight`, it is the highest latency of any correction, from the progress lines. Those runs had the rates of scale
+0.1, the tables of scale 0.02, and one gateway, three workers and three log replicas, which were killed or paused. Both verified, and their sessions
+saw no error, retry or unknown outcome.
+
+### Power loss
+
+A killed process keeps its page cache, so only a power loss shows that writes are synced before they are acknowledged. Start
+five nodes on [separate machines](../docs/installation.md), run this on another, and cut the power while it runs:
+
+```sh
+bin/tidemark workload run history --url "$URL" --duration 450
+```
+
+Commit 34d04c5 had one such run, installed from the archive on five virtual machines of 4 cores whose unsynced writes are discarded, with
+heaps of 4 GiB and TLS between all processes.
+
+| | |
+|---|---|
+| Load | `history` for 380 s with `--seed 3002` (238,612 statements) |
+| Faults | Power loss of all nodes 4 times, one of them during a partition; of each node alone once; two partitions that cut off the leader and one other node |
+| Result | No violation |
+| Stall | At most 9.6 s, including about 2 s until the nodes were restarted |
+| Slow operations | 70 small operations reached the client's socket timeout of 20 s after a power loss or a partition. Of 152 sweeps, 22 took more than 10 s, and 13 of those reached that timeout. |
+
+[The section above](#the-final-commit) has a run of abd1ff8 with `freight` as a second load.
+
+As a control during the development of release 0.1.0, a preloaded library made `fdatasync` do nothing. After one power loss the replicas reported their disks as damaged and
+refused to serve, and the checker failed.
+
+### Overload
+
+```sh
+bin/tidemark workload run freight --url "$URL" --scale 2 --warmup 3 --duration 20 --sweeps 0
+```
+
+Five machines of 4 cores (commit c9a839e, before release 0.1.0) ran these loads one after the other, once each. They sustain a little less than scale 0.6, at
+which ingest starts to lag. Every run verified, and no request was refused: each session waits for its answer, so the backlog stays in the client.
+
+| Scale | Corrections offered per second | Completed per second | p50 |
+|---|---|---|---|
+| 0.3 | 1,800 | all | 20 ms |
+| 0.6 | 3,600 | all | 56 ms |
+| 2 | 12,000 | 3,300 to 13,000 in the seconds sampled | 8.3 s |
+| 0.1, afterwards | 600 | all | 11 ms |

@@ -28,16 +28,21 @@ public record StatementResult(long rowCount, List<List<@Nullable Object>> rows) 
 
     /** Reads all remaining rows of a result set. */
     public static StatementResult readRows(ResultSet resultSet) throws SQLException {
-        int columnCount = resultSet.getMetaData().getColumnCount();
         List<List<@Nullable Object>> rows = new ArrayList<>();
         while (resultSet.next()) {
-            List<@Nullable Object> row = new ArrayList<>(columnCount);
-            for (int column = 1; column <= columnCount; column++) {
-                row.add(normalizeValue(resultSet.getObject(column)));
-            }
-            rows.add(row);
+            rows.add(readRow(resultSet, 0));
         }
         return new StatementResult(rows.size(), rows);
+    }
+
+    /** Reads the current row of a result set, without its first {@code skippedCount} columns. */
+    public static List<@Nullable Object> readRow(ResultSet resultSet, int skippedCount) throws SQLException {
+        int columnCount = resultSet.getMetaData().getColumnCount();
+        List<@Nullable Object> row = new ArrayList<>(columnCount);
+        for (int column = skippedCount + 1; column <= columnCount; column++) {
+            row.add(normalizeValue(resultSet.getObject(column)));
+        }
+        return row;
     }
 
     /** Returns an integer column of the first row, or 0 if it is NULL, as an aggregate over no rows is. */

@@ -4,10 +4,11 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
-/** The faults that can be injected. One is active at a time, and the cluster must recover before the next. */
+/** The faults that can be injected. The cluster must recover from each before the next. */
 public enum FaultKind {
     /** SIGKILL, then a restart. */
     KILL,
@@ -38,14 +39,55 @@ public enum FaultKind {
     /** One node's wall clock jumps forward or backward by up to 10 minutes, and later back. */
     CLOCK_JUMP,
     /** A node with the worker and log roles is added, and then drained. */
-    MEMBERSHIP;
+    MEMBERSHIP,
+    /** Faults of the other enabled kinds on three nodes, each injected before the previous one is repaired. */
+    OVERLAP,
+    /** A pause that outlasts the retentions. */
+    LONG_PAUSE,
+    /** A partition that outlasts the retentions. */
+    LONG_PARTITION,
+    /** SIGKILL of a majority of the log replicas, for longer than the retentions. */
+    LONG_LOG_OUTAGE,
+    /** SIGKILL of every worker, for longer than the retentions. */
+    LONG_WORKER_OUTAGE;
 
-    static final Set<FaultKind> NETWORK_KINDS = Sets.immutableEnumSet(PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION);
+    /** The kinds that outlast the retentions of outcomes and of history. */
+    public static final Set<FaultKind> LONG_KINDS =
+            Sets.immutableEnumSet(LONG_PAUSE, LONG_PARTITION, LONG_LOG_OUTAGE, LONG_WORKER_OUTAGE);
+
+    static final Set<FaultKind> NETWORK_KINDS =
+            Sets.immutableEnumSet(PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LONG_PARTITION);
     static final Set<FaultKind> SYSCALL_KINDS = Sets.immutableEnumSet(SLOW_DISK, FAILED_DISK, CLOCK_JUMP);
 
     /** The kinds after which a target may be down. After any other kind, a stopped target has crashed. */
-    static final Set<FaultKind> STOPPING_KINDS =
-            Set.of(KILL, RESTART, KILL_MINORITY, KILL_ALL, EMPTY_DISK, OLD_DISK, CORRUPT_DISK, FAILED_DISK);
+    static final Set<FaultKind> STOPPING_KINDS = Set.of(
+            KILL,
+            RESTART,
+            KILL_MINORITY,
+            KILL_ALL,
+            EMPTY_DISK,
+            OLD_DISK,
+            CORRUPT_DISK,
+            FAILED_DISK,
+            LONG_LOG_OUTAGE,
+            LONG_WORKER_OUTAGE);
+
+    /**
+     * The kinds that an {@link #OVERLAP} combines, at most one of each group: the loss of two disks exceeds what three
+     * replicas tolerate, and the proxies and the preloaded library each hold one fault.
+     */
+    static final List<Set<FaultKind>> OVERLAP_GROUPS = List.of(
+            Set.of(KILL),
+            Set.of(KILL),
+            Set.of(PAUSE),
+            Set.of(PAUSE),
+            Set.of(EMPTY_DISK),
+            Sets.immutableEnumSet(PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION),
+            SYSCALL_KINDS);
+
+    String getLabel() {
+        return name().toLowerCase(Locale.ROOT);
+    }
 
     /** Parses a comma-separated list of names in either case, or {@code all}, or {@code none}. */
     public static Set<FaultKind> parseKinds(String names) {

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -20,18 +19,20 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Injects faults one at a time, in a seeded order that covers every enabled kind before it repeats one. After each
+ * Injects faults in a seeded order that covers every enabled kind before it repeats one. After each
  * repair the cluster must recover, and no node may stop unless a fault explains it. Confined to one thread.
  */
 public final class FaultRunner {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
     private static final int MIN_FAULT_MILLIS = 2000;
     private static final int MAX_FAULT_MILLIS = 5000;
+    private static final int MAX_OVERLAP_COUNT = 3;
 
     private final FaultyCluster cluster;
     private final RandomGenerator random;
     private final StallMonitor stalls;
     private final Violations violations;
+    private final Duration longFaultDuration;
 
     /** Corruption can stay undetected, so one node gets all of it; otherwise it could reach every replica. */
     private @Nullable String corruptedNodeId;
@@ -39,7 +40,10 @@ public final class FaultRunner {
     /** The latest status of the cluster. */
     private List<NodeStatus> nodes = List.of();
 
-    public FaultRunner(FaultyCluster cluster, long seed, StallMonitor stalls, Violations violations) {
+    /** Each of the {@link FaultKind#LONG_KINDS} lasts for {@code longFaultDuration}. */
+    public FaultRunner(
+            FaultyCluster cluster, long seed, Duration longFaultDuration, StallMonitor stalls, Violations violations) {
+        this.longFaultDuration = longFaultDuration;
         this.cluster = cluster;
         this.random = new SplittableRandom(~seed);
         this.stalls = stalls;
@@ -56,7 +60,8 @@ public final class FaultRunner {
                 remainingKinds.addAll(cluster.getKinds());
                 Collections.shuffle(remainingKinds, random);
             }
-            results.add(runFault(remainingKinds.removeLast()));
+            FaultKind kind = remainingKinds.removeLast();
+            results.add(kind == FaultKind.OVERLAP ? runOverlap() : runFault(kind));
             System.err.println(results.getLast());
         }
         return results;
@@ -64,19 +69,67 @@ public final class FaultRunner {
 
     private FaultResult runFault(FaultKind kind) throws IOException {
         List<NodeStatus> targets = selectTargets(kind);
-        List<String> targetIds = targets.stream().map(NodeStatus::id).toList();
+        List<String> targetIds = getIds(targets);
         boolean hitsLeader = kind != FaultKind.KILL_ALL
                 && kind != FaultKind.MEMBERSHIP
                 && targets.getFirst().logLeader();
-        String label = kind.name().toLowerCase(Locale.ROOT) + (hitsLeader ? " (leader)" : "");
-        System.err.println(Instant.now() + " injecting " + label + " into nodes " + targetIds);
         stalls.takeWindowStallMillis();
-        FaultyCluster.Repair repair = cluster.injectFault(kind, targets, nodes, random);
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(MIN_FAULT_MILLIS, MAX_FAULT_MILLIS)));
+        FaultyCluster.Repair repair = injectFault(kind, targets);
+        Uninterruptibles.sleepUninterruptibly(
+                FaultKind.LONG_KINDS.contains(kind) ? longFaultDuration : drawFaultDuration());
+        return finishFault(
+                kind.getLabel() + (hitsLeader ? " (leader)" : ""),
+                targetIds,
+                repair,
+                FaultKind.STOPPING_KINDS.contains(kind) ? targetIds : List.of());
+    }
+
+    /** Two faults are active at a time, and the third hits while the target of the first is still recovering. */
+    private FaultResult runOverlap() throws IOException {
+        List<List<FaultKind>> groups = new ArrayList<>(FaultyCluster.getOverlapGroups(cluster.getKinds()));
+        Collections.shuffle(groups, random);
+        List<NodeStatus> targets = shuffleNodes().subList(0, Math.min(groups.size(), MAX_OVERLAP_COUNT));
+        List<String> stoppedIds = new ArrayList<>();
+        FaultyCluster.Repair previousRepair = () -> {};
+        stalls.takeWindowStallMillis();
+        for (int index = 0; index < targets.size(); index++) {
+            FaultKind kind =
+                    groups.get(index).get(random.nextInt(groups.get(index).size()));
+            NodeStatus target = targets.get(index);
+            FaultyCluster.Repair repair = injectFault(
+                    kind,
+                    kind == FaultKind.PARTIAL_PARTITION
+                            ? List.of(target, targets.get((index + 1) % targets.size()))
+                            : List.of(target));
+            Uninterruptibles.sleepUninterruptibly(drawFaultDuration().dividedBy(2));
+            previousRepair.repairFault();
+            Uninterruptibles.sleepUninterruptibly(drawFaultDuration().dividedBy(2));
+            if (kind == FaultKind.KILL || kind == FaultKind.EMPTY_DISK) {
+                previousRepair = () -> {
+                    repair.repairFault();
+                    cluster.startNode(target.id());
+                };
+            } else {
+                previousRepair = repair;
+                stoppedIds.addAll(kind == FaultKind.FAILED_DISK ? List.of(target.id()) : List.of());
+            }
+        }
+        return finishFault(FaultKind.OVERLAP.getLabel(), getIds(targets), previousRepair, stoppedIds);
+    }
+
+    private FaultyCluster.Repair injectFault(FaultKind kind, List<NodeStatus> targets) throws IOException {
+        System.err.println(Instant.now() + " injecting " + kind.getLabel() + " into nodes " + getIds(targets));
+        return cluster.injectFault(kind, targets, nodes, random);
+    }
+
+    /** Repairs a fault and waits for the recovery. The nodes {@code stoppedIds} may be down. */
+    private FaultResult finishFault(
+            String label, List<String> targetIds, FaultyCluster.Repair repair, List<String> stoppedIds)
+            throws IOException {
         long stallMillis = stalls.takeWindowStallMillis();
         Stopwatch recovery = Stopwatch.createStarted();
         repair.repairFault();
-        awaitRecovery(FaultKind.STOPPING_KINDS.contains(kind) ? targetIds : List.of());
+        awaitRecovery(stoppedIds);
         return new FaultResult(
                 label,
                 targetIds,
@@ -85,13 +138,26 @@ public final class FaultRunner {
                 recovery.elapsed().toMillis());
     }
 
-    /** Half of the faults start with the log leader. */
-    private List<NodeStatus> selectTargets(FaultKind kind) {
+    private Duration drawFaultDuration() {
+        return Duration.ofMillis(random.nextInt(MIN_FAULT_MILLIS, MAX_FAULT_MILLIS));
+    }
+
+    private static List<String> getIds(List<NodeStatus> nodes) {
+        return nodes.stream().map(NodeStatus::id).toList();
+    }
+
+    /** Half of the orders start with the log leader. */
+    private List<NodeStatus> shuffleNodes() {
         List<NodeStatus> candidates = new ArrayList<>(nodes);
         Collections.shuffle(candidates, random);
         if (random.nextBoolean()) {
             candidates.sort(Comparator.comparing(node -> !node.logLeader()));
         }
+        return candidates;
+    }
+
+    private List<NodeStatus> selectTargets(FaultKind kind) {
+        List<NodeStatus> candidates = shuffleNodes();
         return switch (kind) {
             case KILL_ALL -> candidates;
             case PARTIAL_PARTITION -> candidates.subList(0, 2);
@@ -99,6 +165,17 @@ public final class FaultRunner {
                 candidates.removeIf(node -> !node.hasRole("log"));
                 yield candidates.subList(0, Math.max(1, (candidates.size() - 1) / 2));
             }
+            case LONG_LOG_OUTAGE -> {
+                candidates.removeIf(node -> !node.hasRole("log"));
+                yield candidates.subList(0, candidates.size() / 2 + 1);
+            }
+            case LONG_WORKER_OUTAGE ->
+                candidates.stream().filter(node -> node.hasRole("worker")).toList();
+            case LONG_PAUSE, LONG_PARTITION ->
+                candidates.stream()
+                        .filter(node -> node.hasRole("gateway"))
+                        .limit(1)
+                        .toList();
             case CORRUPT_DISK -> {
                 corruptedNodeId = Objects.requireNonNullElse(
                         corruptedNodeId, candidates.getFirst().id());

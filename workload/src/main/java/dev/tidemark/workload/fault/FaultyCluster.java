@@ -54,6 +54,10 @@ public final class FaultyCluster implements AutoCloseable {
                 "partitions support at most %s nodes, but --nodes is %s",
                 MAX_PROXIED_NODE_COUNT,
                 options.nodeCount);
+        checkArgument(
+                !kinds.contains(FaultKind.OVERLAP) || getOverlapGroups(kinds).size() > 1,
+                "the fault overlap needs other kinds to combine, such as kill or pause, but --faults is %s",
+                kinds);
         options.createDataDirectory();
         this.options = options;
         this.kinds = kinds;
@@ -87,6 +91,14 @@ public final class FaultyCluster implements AutoCloseable {
         return arguments;
     }
 
+    /** Returns the groups of {@link FaultKind#OVERLAP_GROUPS} that have any of {@code kinds}, restricted to those. */
+    static List<List<FaultKind>> getOverlapGroups(Set<FaultKind> kinds) {
+        return FaultKind.OVERLAP_GROUPS.stream()
+                .map(group -> group.stream().filter(kinds::contains).toList())
+                .filter(group -> !group.isEmpty())
+                .toList();
+    }
+
     Set<FaultKind> getKinds() {
         return kinds;
     }
@@ -116,6 +128,10 @@ public final class FaultyCluster implements AutoCloseable {
         cluster.runClusterCommand("start", "--no-wait");
     }
 
+    void startNode(String nodeId) throws IOException {
+        cluster.runClusterCommand("start", "--no-wait", "--node", nodeId);
+    }
+
     /** Injects a fault into {@code targets}, which are among {@code nodes}. */
     Repair injectFault(FaultKind kind, List<NodeStatus> targets, List<NodeStatus> nodes, RandomGenerator random)
             throws IOException {
@@ -127,7 +143,7 @@ public final class FaultyCluster implements AutoCloseable {
                 dataDirectory,
                 node.id());
         return switch (kind) {
-            case KILL, KILL_MINORITY, KILL_ALL -> killNodes(targets, () -> {});
+            case KILL, KILL_MINORITY, KILL_ALL, LONG_LOG_OUTAGE, LONG_WORKER_OUTAGE -> killNodes(targets, () -> {});
             case EMPTY_DISK -> killNodes(targets, () -> DiskFaults.emptyDirectory(dataDirectory));
             case CORRUPT_DISK ->
                 killNodes(
@@ -146,7 +162,7 @@ public final class FaultyCluster implements AutoCloseable {
                                 .toList(),
                         () -> DiskFaults.replaceDirectory(dataDirectory, copy));
             }
-            case PAUSE -> {
+            case PAUSE, LONG_PAUSE -> {
                 Subprocess.runCommand("kill", "-STOP", String.valueOf(node.requirePid()));
                 yield () -> Subprocess.runCommand("kill", "-CONT", String.valueOf(node.requirePid()));
             }
@@ -154,7 +170,7 @@ public final class FaultyCluster implements AutoCloseable {
                 cluster.runClusterCommand("stop", "--node", node.id());
                 yield () -> {};
             }
-            case PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION -> {
+            case PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LONG_PARTITION -> {
                 network.blockLinks(selectLinks(kind, targets, nodes, random));
                 yield network::unblockLinks;
             }
@@ -175,6 +191,7 @@ public final class FaultyCluster implements AutoCloseable {
                 String addedId = readNodes().getLast().id();
                 yield () -> cluster.runClusterCommand("drain", addedId);
             }
+            case OVERLAP -> throw new IllegalArgumentException("an overlap is injected as its single faults");
         };
     }
 

@@ -5,19 +5,26 @@ import dev.tidemark.workload.history.HistoryEvent.Response;
 import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Replays events serially in timestamp order and compares each response. Confined to one thread at a time. */
 final class HistoryChecker implements AutoCloseable {
     private final ReferenceEngine engine = new ReferenceEngine();
     private final PriorityQueue<HistoryEvent> pendingEvents = new PriorityQueue<>(HistoryEvent.REPLAY_ORDER);
-    private final List<HistoryEvent> unexplainedFailures = new ArrayList<>();
+    private final List<HistoryEvent> unexplainedEvents = new ArrayList<>();
     private final Violations violations;
     private final LongAdder checkedStatementCount = new LongAdder();
+
+    /** For each account, the commit timestamp of the last transaction that locked it. */
+    private final Map<List<@Nullable Object>, Long> lockTimestamps = new HashMap<>();
+
     private long lastCommitTimestamp = Long.MIN_VALUE;
 
     HistoryChecker(Violations violations) throws SQLException {
@@ -46,8 +53,8 @@ final class HistoryChecker implements AutoCloseable {
     /** Replays all remaining events. */
     void finishReplay() throws SQLException {
         replayUntil(Long.MAX_VALUE);
-        unexplainedFailures.forEach(this::reportUnexplainedFailure);
-        unexplainedFailures.clear();
+        unexplainedEvents.forEach(this::reportUnexplainedEvent);
+        unexplainedEvents.clear();
     }
 
     /** Any thread may call this. */
@@ -66,12 +73,17 @@ final class HistoryChecker implements AutoCloseable {
             lastCommitTimestamp = event.timestamp();
         }
         switch (event.response()) {
-            case Response.Commit(List<StatementResult> results) ->
+            case Response.Commit(List<StatementResult> results, long snapshotTimestamp) -> {
                 compareResults("write_result", event, replayCommit(event), results);
+                if (Statements.isLockingQuery(event.statements().getFirst())) {
+                    checkLocks(event, results.getFirst(), snapshotTimestamp);
+                }
+            }
             case Response.RecoveredCommit(long rowCount) -> {
                 List<StatementResult> expected = replayCommit(event);
                 if (event.statements().size() == 1
                         && expected.size() == 1
+                        && Statements.isCountedWrite(event.statements().getFirst())
                         && expected.getFirst().rowCount() != rowCount) {
                     violations.report(
                             "write_result",
@@ -87,14 +99,14 @@ final class HistoryChecker implements AutoCloseable {
                         event,
                         engine.evaluateTransaction(event.statements(), false).results(),
                         results);
-            case Response.Failure(String sqlState) -> {
-                if (!reproducesFailure(event, sqlState)) {
-                    reportUnexplainedFailure(event);
+            case Response.Failure _ -> {
+                if (!reproducesResponse(event)) {
+                    reportUnexplainedEvent(event);
                 }
             }
-            case Response.UntimedFailure failure -> {
-                if (!reproducesFailure(event, failure.sqlState())) {
-                    unexplainedFailures.add(event);
+            case Response.Untimed _ -> {
+                if (!reproducesResponse(event)) {
+                    unexplainedEvents.add(event);
                 }
             }
         }
@@ -104,41 +116,72 @@ final class HistoryChecker implements AutoCloseable {
     /** Applies a committed transaction and returns its expected results, or none if it should have failed. */
     private List<StatementResult> replayCommit(HistoryEvent commit) throws SQLException {
         ReferenceEngine.Evaluation evaluation = engine.evaluateTransaction(commit.statements(), true);
-        for (Iterator<HistoryEvent> iterator = unexplainedFailures.iterator(); iterator.hasNext(); ) {
+        for (Iterator<HistoryEvent> iterator = unexplainedEvents.iterator(); iterator.hasNext(); ) {
             HistoryEvent event = iterator.next();
-            Response.UntimedFailure failure = (Response.UntimedFailure) event.response();
-            if (commit.sendNanos() > failure.endNanos()) {
-                reportUnexplainedFailure(event);
+            if (commit.sendNanos() > ((Response.Untimed) event.response()).endNanos()) {
+                reportUnexplainedEvent(event);
                 iterator.remove();
-            } else if (reproducesFailure(event, failure.sqlState())) {
+            } else if (reproducesResponse(event)) {
                 iterator.remove();
             }
         }
-        if (evaluation.sqlStates().isEmpty()) {
+        if (!evaluation.hasFailed()) {
             return evaluation.results();
         }
         violations.report("missing_error", "expected SQLSTATE %s: %s", evaluation.sqlStates(), commit.describeEvent());
         return List.of();
     }
 
-    private boolean reproducesFailure(HistoryEvent event, String sqlState) throws SQLException {
-        return engine.evaluateTransaction(event.statements(), false).sqlStates().contains(sqlState);
+    /** Of two overlapping transactions that lock one row, at most one may commit. */
+    private void checkLocks(HistoryEvent commit, StatementResult lockedRows, long snapshotTimestamp) {
+        for (List<@Nullable Object> row : lockedRows.rows()) {
+            Long previousTimestamp = lockTimestamps.put(row, commit.timestamp());
+            if (previousTimestamp != null && previousTimestamp > snapshotTimestamp) {
+                violations.report(
+                        "lock_conflict",
+                        "row %s was locked by the commit at %d, after the snapshot %d of %s",
+                        row,
+                        previousTimestamp,
+                        snapshotTimestamp,
+                        commit.describeEvent());
+            }
+        }
     }
 
-    private void reportUnexplainedFailure(HistoryEvent event) {
+    /** Returns whether the current state gives the response of a transaction that did not commit. */
+    private boolean reproducesResponse(HistoryEvent event) throws SQLException {
+        ReferenceEngine.Evaluation evaluation = engine.evaluateTransaction(event.statements(), false);
+        return switch (event.response()) {
+            case Response.Failure failure -> evaluation.sqlStates().contains(failure.sqlState());
+            case Response.UntimedFailure failure -> evaluation.sqlStates().contains(failure.sqlState());
+            case Response.UntimedRead read ->
+                findDifference(evaluation.results(), read.results()).isEmpty();
+            default -> throw new IllegalArgumentException("expected no commit or read: " + event.describeEvent());
+        };
+    }
+
+    private void reportUnexplainedEvent(HistoryEvent event) {
         violations.report(
-                "spurious_error", "serial replay does not give %s: %s", event.response(), event.describeEvent());
+                event.response() instanceof Response.UntimedRead ? "snapshot_result" : "spurious_error",
+                "serial replay does not give %s: %s",
+                event.response(),
+                event.describeEvent());
     }
 
     private void compareResults(
             String check, HistoryEvent event, List<StatementResult> expected, List<StatementResult> actual) {
+        findDifference(expected, actual)
+                .ifPresent(difference -> violations.report(check, "%s: %s", difference, event.describeEvent()));
+    }
+
+    private static Optional<String> findDifference(List<StatementResult> expected, List<StatementResult> actual) {
         for (int index = 0; index < expected.size(); index++) {
             Optional<String> difference = expected.get(index).describeDifference(actual.get(index));
             if (difference.isPresent()) {
-                violations.report(check, "statement %d: %s: %s", index + 1, difference.get(), event.describeEvent());
-                return;
+                return Optional.of("statement " + (index + 1) + ": " + difference.get());
             }
         }
+        return Optional.empty();
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param lowerBound the highest timestamp that any session had received before this transaction was sent, or the
  *     timestamp of the preceding transaction of its pipeline
- * @param timestamp the commit or read timestamp; for {@link Response.UntimedFailure}, the lower bound
+ * @param timestamp the commit or read timestamp; for a {@link Response.Untimed}, the lower bound
  */
 record HistoryEvent(
         String requestId, long sendNanos, long lowerBound, long timestamp, List<Sql> statements, Response response) {
@@ -20,8 +20,12 @@ record HistoryEvent(
 
     /** The server's answer to a transaction. */
     sealed interface Response {
-        /** An acknowledged write, with one result per statement. */
-        record Commit(List<StatementResult> results) implements Response {}
+        /**
+         * An acknowledged write, with one result per statement.
+         *
+         * @param snapshotTimestamp the snapshot of a transaction that starts with a locking query
+         */
+        record Commit(List<StatementResult> results, long snapshotTimestamp) implements Response {}
 
         /** A write that a look-up reported as committed. The row count is defined only for a single statement. */
         record RecoveredCommit(long rowCount) implements Response {}
@@ -29,11 +33,19 @@ record HistoryEvent(
         /** A read-only transaction, with one result per statement. */
         record Read(List<StatementResult> results) implements Response {}
 
-        /** A constraint violation in the state at the event's timestamp. */
+        /** A data-dependent error in the state at the event's timestamp. */
         record Failure(String sqlState) implements Response {}
 
-        /** A constraint violation without a timestamp, which must be right at some instant before {@code endNanos}. */
-        record UntimedFailure(String sqlState, long endNanos) implements Response {}
+        /** A response without a timestamp, which must be right at some instant before {@code endNanos}. */
+        sealed interface Untimed extends Response {
+            long endNanos();
+        }
+
+        /** A data-dependent error. */
+        record UntimedFailure(String sqlState, long endNanos) implements Untimed {}
+
+        /** The results of a transaction that then rolled back, with one result per statement. */
+        record UntimedRead(List<StatementResult> results, long endNanos) implements Untimed {}
     }
 
     /** Returns whether the event is a committed write, whose timestamp no other write may have. */

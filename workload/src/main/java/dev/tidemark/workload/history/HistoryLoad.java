@@ -3,7 +3,6 @@ package dev.tidemark.workload.history;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.client.Backoff;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RetryingClient;
@@ -16,24 +15,31 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** The sessions of a history run: random operations, sweeps, and view and index builds. Controlled by one thread. */
+/** The sessions of a history run: random operations, sweeps, DDL, subscriptions and audits. Controlled by one thread. */
 final class HistoryLoad {
-    private static final String VIEW_TYPE = "MATERIALIZED VIEW";
     private static final Duration FINAL_READ_TIMEOUT = Duration.ofSeconds(120);
     private static final List<Recovery> RECOVERIES = List.of(
             Recovery.REQUEST_LOOK_UP, Recovery.RESUBMISSION, Recovery.REQUEST_LOOK_UP, Recovery.SESSION_LOOK_UP);
-    private static final List<String> TRANSIENT_INDEXES =
-            List.of("history_accounts (balance)", "history_accounts (note)", "history_flags (weight, account_id)");
-    private static final double SWEEPS_PER_SECOND_PER_SESSION = 0.7;
+    private static final int SUBSCRIBER_COUNT = 2;
+    private static final int AUDITOR_COUNT = 4;
+    private static final double MAX_SWEEPS_PER_SECOND_PER_SESSION = 0.7;
+
+    /** At a low rate, fewer sweeps leave a small machine enough time for the small operations. */
+    private static final int MIN_OPERATIONS_PER_SWEEP = 1500;
 
     private final HistoryRun run;
     private final SplittableRandom seeds;
     private final TaskGroup tasks = new TaskGroup();
-    private volatile boolean stopped;
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+
+    private interface SchemaTask {
+        void changeSchema(SchemaChanger changer) throws SQLException;
+    }
 
     HistoryLoad(HistoryRun run, long seed) {
         this.run = run;
@@ -43,7 +49,7 @@ final class HistoryLoad {
     /** Replaces the tables of any earlier run, and records the initial rows as the start of the history. */
     void createSchema() throws SQLException {
         try (RetryingClient client = run.database().openBulkClient()) {
-            client.executeAll(HistorySchema.getCreateStatements(VIEW_TYPE));
+            client.executeAll(HistorySchema.getCreateStatements(HistorySchema.MATERIALIZED_VIEW));
         }
         try (HistorySession session = new HistorySession(run, Recovery.REQUEST_LOOK_UP, List.of(), seeds.split())) {
             for (Sql write : HistorySchema.getInitialWrites()) {
@@ -67,12 +73,46 @@ final class HistoryLoad {
                     ratePerSecond / sessionCount,
                     generator -> generator.drawOperation(atomicMode));
         }
-        startSession(
-                false, Recovery.RESUBMISSION, SWEEPS_PER_SECOND_PER_SESSION, generator -> generator.drawSweep(false));
-        startSession(
-                true, Recovery.SESSION_LOOK_UP, SWEEPS_PER_SECOND_PER_SESSION, generator -> generator.drawSweep(true));
+        double sweepRate = Math.min(MAX_SWEEPS_PER_SECOND_PER_SESSION, ratePerSecond / MIN_OPERATIONS_PER_SWEEP);
+        startSession(false, Recovery.RESUBMISSION, sweepRate, generator -> generator.drawSweep(false));
+        startSession(true, Recovery.SESSION_LOOK_UP, sweepRate, generator -> generator.drawSweep(true));
+        startSchemaChanger(SchemaChanger::buildViews);
+        HistoryOptions options = run.options();
+        if (options.hasFeature(Feature.ALTER_TABLE)) {
+            startSchemaChanger(SchemaChanger::alterTable);
+        }
+        if (options.hasFeature(Feature.COPY)) {
+            startSession(false, Recovery.RESUBMISSION, sweepRate / 2, OperationGenerator::drawLargeCopy);
+        }
+        for (int index = 0; index < SUBSCRIBER_COUNT && options.hasFeature(Feature.SUBSCRIBE); index++) {
+            RandomGenerator random = seeds.split();
+            tasks.startTask(() -> {
+                try (Subscriber subscriber = new Subscriber(run, random, this::isRunning)) {
+                    subscriber.followSources();
+                }
+            });
+        }
+        for (int index = 0; index < AUDITOR_COUNT && options.hasAudits(); index++) {
+            RandomGenerator random = seeds.split();
+            tasks.startTask(() -> {
+                try (RequestAuditor auditor = new RequestAuditor(run, random)) {
+                    auditor.auditRequests(this::isRunning);
+                }
+            });
+        }
+    }
+
+    private boolean isRunning() {
+        return stopSignal.getCount() > 0;
+    }
+
+    private void startSchemaChanger(SchemaTask task) {
         RandomGenerator random = seeds.split();
-        tasks.startTask(() -> buildViews(random));
+        tasks.startTask(() -> {
+            try (HistorySession session = new HistorySession(run, Recovery.RESUBMISSION, List.of(), random)) {
+                task.changeSchema(new SchemaChanger(session, random, this::isRunning));
+            }
+        });
     }
 
     private void startSession(
@@ -81,50 +121,18 @@ final class HistoryLoad {
             double ratePerSecond,
             Function<OperationGenerator, Operation> operations) {
         RandomGenerator random = seeds.split();
-        OperationGenerator generator = new OperationGenerator(seeds.split());
-        List<String> setup = atomicMode ? List.of("SET tidemark.pipeline_mode = 'atomic'") : List.of();
+        OperationGenerator generator =
+                new OperationGenerator(seeds.split(), run.options().features());
+        List<String> setup = atomicMode ? List.of(HistoryConnection.ATOMIC_MODE_STATEMENT) : List.of();
         tasks.startTask(() -> {
             try (HistorySession session = new HistorySession(run, recovery, setup, random)) {
-                while (!stopped) {
-                    long nextSendNanos = System.nanoTime() + (long) (random.nextDouble(2e9) / ratePerSecond);
+                long nextSendNanos;
+                do {
+                    nextSendNanos = System.nanoTime() + (long) (random.nextDouble(2e9) / ratePerSecond);
                     session.sendOperation(operations.apply(generator));
-                    LockSupport.parkNanos(nextSendNanos - System.nanoTime());
-                }
+                } while (!stopSignal.await(nextSendNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
             }
         });
-    }
-
-    private void buildViews(RandomGenerator random) throws SQLException {
-        try (RetryingClient client = run.database().openClient(HistoryConnection.SOCKET_TIMEOUT, false);
-                HistorySession session = new HistorySession(run, Recovery.REQUEST_LOOK_UP, List.of(), random)) {
-            while (!stopped) {
-                Relation view = HistorySchema.TRANSIENT_VIEWS.get(random.nextInt(HistorySchema.TRANSIENT_VIEWS.size()));
-                executeDdl(client, view.formatCreateView(VIEW_TYPE));
-                int index = random.nextInt(TRANSIENT_INDEXES.size());
-                executeDdl(
-                        client,
-                        random.nextInt(3) > 0
-                                ? "CREATE INDEX history_index_" + index + " ON " + TRANSIENT_INDEXES.get(index)
-                                : "DROP INDEX IF EXISTS history_index_" + index);
-                for (int count = 0; count < 10 && !stopped; count++) {
-                    session.sendOperation(Operation.of(
-                            Kind.READ_NEW_VIEW, Transaction.Type.READ_ONLY, List.of(view.createFullScan())));
-                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(400)));
-                }
-                executeDdl(client, view.formatDrop(VIEW_TYPE));
-            }
-        }
-    }
-
-    /** A CREATE can find its object, because an earlier attempt with an unknown outcome created it. */
-    private void executeDdl(RetryingClient client, String statement) {
-        try {
-            client.read(Sql.of(statement));
-        } catch (SQLException e) {
-            if (!"42P07".equals(e.getSQLState())) {
-                run.violations().report("unexpected_error", "%s: %s", ErrorClass.describeError(e), statement);
-            }
-        }
     }
 
     boolean hasFailed() {
@@ -133,7 +141,7 @@ final class HistoryLoad {
 
     /** Waits until every session has resolved its last operation. */
     void stopSessions() {
-        stopped = true;
+        stopSignal.countDown();
         try {
             tasks.awaitTasks();
         } catch (SQLException e) {

@@ -48,6 +48,15 @@ final class HistoryRecorder {
         return lowerBound;
     }
 
+    /** Declares that {@code session} records no more events below {@code timestamp}. */
+    void advanceLowerBound(Object session, long timestamp) {
+        lowerBounds.put(session, timestamp);
+    }
+
+    long getHighestTimestamp() {
+        return highestTimestamp.get();
+    }
+
     void endSession(Object session) {
         lowerBounds.remove(session);
     }
@@ -65,9 +74,14 @@ final class HistoryRecorder {
         return lowerBound - random.nextLong(maxAge + 1);
     }
 
+    /** Records an event whose timestamp no later request may precede. */
     void recordEvent(HistoryEvent event) {
-
         highestTimestamp.accumulateAndGet(event.timestamp(), Math::max);
+        queueEvent(event);
+    }
+
+    /** Records an event that does not constrain the order of later requests. */
+    void queueEvent(HistoryEvent event) {
         try {
             while (!queue.offer(event, 1, TimeUnit.SECONDS)) {
                 checkState(!replayEnded, "replay has ended, so no more events can be recorded");

@@ -39,7 +39,7 @@ public record HistoryReport(
         operations.forEach((key, count) -> endingsByKind
                 .computeIfAbsent(key.substring(0, key.indexOf('.')), _ -> new StringJoiner(", "))
                 .add(key.substring(key.indexOf('.') + 1) + ": " + count));
-        endingsByKind.forEach((kind, endings) -> output.printf("%-20s %s%n", kind, endings));
+        endingsByKind.forEach((kind, endings) -> output.printf("%-24s %s%n", kind, endings));
         output.printf("%n%s%n", LatencySummary.HEADER);
         latencies.forEach((kind, summary) -> output.println(summary.formatRow(kind)));
         FaultResult.printSummary(faults, output);

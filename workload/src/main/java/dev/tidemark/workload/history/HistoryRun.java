@@ -1,15 +1,20 @@
 package dev.tidemark.workload.history;
 
 import com.google.common.collect.Maps;
+import dev.tidemark.workload.client.ClusterUrl;
 import dev.tidemark.workload.client.Database;
+import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.fault.StallMonitor;
 import dev.tidemark.workload.load.LatencySummary;
 import dev.tidemark.workload.load.Violations;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.DelayQueue;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -17,24 +22,52 @@ import org.HdrHistogram.Histogram;
 /**
  * The state that the sessions of one history run share. Thread-safe.
  *
+ * @param otherUserDatabase the same cluster for the second user of {@link Feature#OTHER_USER}
  * @param counts operations by kind and ending, for example {@code sweep.ok} or {@code split_pipeline.40001}
  * @param latencies microseconds by operation kind
  */
 record HistoryRun(
         Database database,
+        Database otherUserDatabase,
+        HistoryOptions options,
         HistoryRecorder recorder,
+        DelayQueue<ResolvedRequest> resolvedRequests,
         Violations violations,
         StallMonitor stalls,
         Map<String, Long> counts,
         Map<String, Histogram> latencies) {
-    HistoryRun(Database database) {
-        this(
+    private static final String OTHER_USER = "history_other_user";
+
+    /** Creates {@link #OTHER_USER} if the options need it. */
+    static HistoryRun createRun(Database database, HistoryOptions options) throws SQLException {
+        Database otherUserDatabase = database;
+        if (options.hasFeature(Feature.OTHER_USER)) {
+            try (RetryingClient client = database.openBulkClient()) {
+                client.executeAll(
+                        List.of("DROP USER IF EXISTS " + OTHER_USER, "CREATE USER " + OTHER_USER + " READ WRITE"));
+            }
+            otherUserDatabase = new Database(new ClusterUrl(database.getUrl().jdbcUrls(), Map.of("user", OTHER_USER)));
+        }
+        return new HistoryRun(
                 database,
+                otherUserDatabase,
+                options,
                 new HistoryRecorder(),
+                new DelayQueue<>(),
                 new Violations(),
                 new StallMonitor(),
                 new ConcurrentHashMap<>(),
                 new ConcurrentHashMap<>());
+    }
+
+    /** Returns whether the outcome of a request that was sent at {@code servingTime} may be past its retention. */
+    boolean mayHaveExpired(Duration servingTime) {
+        return mayHaveElapsed(options.outcomeRetention(), servingTime);
+    }
+
+    /** Allows a factor of 2, because the cluster can serve for longer than its clients see commits. */
+    boolean mayHaveElapsed(Duration retention, Duration startServingTime) {
+        return stalls.getServingTime().minus(startServingTime).compareTo(retention.dividedBy(2)) > 0;
     }
 
     void recordOperation(Operation.Kind kind, String ending, Duration latency) {

@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 
 /** The schema of the history workload, in the subset of SQL that has the same meaning in SQLite and PostgreSQL. */
 final class HistorySchema {
+    static final String MATERIALIZED_VIEW = "MATERIALIZED VIEW";
+    static final int DOCK_COUNT = 12;
     static final int ACCOUNT_COUNT = 400;
     static final int GROUP_COUNT = 40;
 
@@ -24,6 +26,13 @@ final class HistorySchema {
             new Relation(
                     "history_bulk",
                     "id bigint PRIMARY KEY, account_id bigint NOT NULL, age bigint NOT NULL, payload text NOT NULL"),
+            new Relation("history_jobs", "id bigint PRIMARY KEY, priority int NOT NULL, owner bigint"),
+            new Relation(
+                    "history_docks",
+                    "id bigint PRIMARY KEY, quantity bigint NOT NULL, carrier bigint, gate bigint NOT NULL DEFAULT 0"),
+            new Relation(
+                    CopyStatements.TABLE_NAME,
+                    "account_id bigint NOT NULL, amount bigint NOT NULL, payload text NOT NULL"),
             new Relation("history_numbers", "n bigint PRIMARY KEY"));
 
     static final List<Relation> VIEWS = List.of(
@@ -42,6 +51,9 @@ final class HistorySchema {
                     true),
             new Relation(
                     "history_peaks", "SELECT account_id, max(weight) AS weight FROM history_flags GROUP BY account_id"),
+            new Relation(
+                    "history_import_totals",
+                    "SELECT account_id % 10 AS digit, count(*) AS row_count, sum(amount) AS total FROM history_imports GROUP BY 1"),
             new Relation(
                     "history_group_ages",
                     "SELECT a.group_id, sum(b.age) AS total FROM history_bulk b JOIN history_accounts a ON a.id = b.account_id GROUP BY a.group_id"));
@@ -74,7 +86,8 @@ final class HistorySchema {
             "CREATE INDEX history_accounts_group ON history_accounts (group_id)",
             "CREATE INDEX history_flags_account ON history_flags (account_id)",
             "CREATE INDEX history_audit_account ON history_audit (account_id)",
-            "CREATE INDEX history_bulk_account ON history_bulk (account_id)");
+            "CREATE INDEX history_bulk_account ON history_bulk (account_id)",
+            "CREATE INDEX history_jobs_priority ON history_jobs (priority)");
 
     /**
      * A table with its column definitions, or a view with its query.

@@ -2,11 +2,9 @@ package dev.tidemark.workload.history;
 
 import com.google.common.base.Ascii;
 import dev.tidemark.workload.client.ErrorClass;
-import dev.tidemark.workload.client.Outcome;
 import dev.tidemark.workload.client.RequestIds;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.client.StatementResult;
-import dev.tidemark.workload.history.HistoryConnection.Submission;
 import dev.tidemark.workload.history.HistoryEvent.Response;
 import dev.tidemark.workload.history.Operation.Kind;
 import dev.tidemark.workload.load.Violations;
@@ -15,28 +13,32 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Sends operations, resolves their outcomes, and records them as events. Confined to one thread. */
 final class HistorySession implements AutoCloseable {
+    static final String TIMED_ID_PREFIX = "timed:";
     private static final Duration SLOW_OPERATION_THRESHOLD = Duration.ofSeconds(10);
+    private static final Duration MAX_REUSED_ID_AGE = Duration.ofSeconds(1);
     private static final int OPERATIONS_PER_REBALANCE = 20;
+    private static final int OPERATIONS_PER_AUDIT = 15;
     private static final int MAX_LOGGED_LENGTH = 500;
 
     private final HistoryRun run;
+    private final HistoryOptions options;
     private final Violations violations;
     private final Recovery recovery;
+    private final boolean atomicMode;
     private final RandomGenerator random;
     private final HistoryConnection connection;
     private final HistoryConnection duplicateConnection;
-    private final RequestIds requestIds = new RequestIds();
+    private SessionCommits sessionCommits;
 
-    /** With {@link Recovery#SESSION_LOOK_UP}, the current session's acknowledged commits after {@link #listedTimestamp}. */
-    private final List<Long> unlistedTimestamps = new ArrayList<>();
-
-    private long listedTimestamp;
-    private String sessionId = "";
+    /** The id of the previous request, if that failed or rolled back and so did not consume it. */
+    private @Nullable String unconsumedId;
 
     /** How a session finds out what happened to a write. */
     enum Recovery {
@@ -52,9 +54,11 @@ final class HistorySession implements AutoCloseable {
     private final class Request {
         final Operation operation;
         final Submission submission;
-        final String id = requestIds.createId();
+        final String id = takeId();
         final long sendNanos = System.nanoTime();
+        final Duration servingTime = run.stalls().getServingTime();
         final long previousCommitTimestamp = connection.getCommitTimestamp();
+        final List<Long> commitTimestamps = new ArrayList<>();
         long lowerBound = run.recorder().beginRequest(HistorySession.this);
 
         Request(Operation operation) {
@@ -62,8 +66,31 @@ final class HistorySession implements AutoCloseable {
             if (operation.kind() == Kind.READ_AS_OF) {
                 lowerBound = run.recorder().drawRecentTimestamp(lowerBound, random);
             }
+            // A flushed pipeline has a session of its own.
+            boolean hasId = recovery != Recovery.SESSION_LOOK_UP || operation.kind() == Kind.FLUSHED_PIPELINE;
             submission = new Submission(
-                    operation, recovery == Recovery.SESSION_LOOK_UP ? null : id, lowerBound, random.nextInt(4) == 0);
+                    operation,
+                    hasId ? id : null,
+                    options.hasFeature(Feature.TIMED_ID) && random.nextInt(4) > 0,
+                    lowerBound,
+                    random.nextInt(4) == 0,
+                    drawCommitDelay());
+        }
+
+        boolean hasId() {
+            return submission.requestId() != null;
+        }
+
+        boolean isComplete() {
+            return commitTimestamps.size() == operation.getWriteCount();
+        }
+
+        /** Which submission evaluated the queries of a transaction is unknown, so those with queries are sent once. */
+        boolean isResubmittable() {
+            return hasId()
+                    && options.mayResubmit(operation)
+                    && !(operation.kind().isStepwise()
+                            && operation.getStatements().stream().anyMatch(Statements::isQuery));
         }
 
         Reply send() {
@@ -84,100 +111,121 @@ final class HistorySession implements AutoCloseable {
         Reply sendAgain(HistoryConnection target) {
             Reply reply = target.sendSubmission(submission);
             run.countEnding("resubmission", reply.getEnding());
-            if (reply.error() != null && (operation.kind().isExplicit() || reply.hasErrorClass(ErrorClass.RETRYABLE))) {
-                target.moveToNextGateway();
-            }
             return reply;
         }
 
         void recordEvent(int index, long timestamp, List<Sql> statements, Response response) {
-            run.recorder()
-                    .recordEvent(new HistoryEvent(
-                            RequestIds.getTransactionId(id, index),
-                            sendNanos,
-                            lowerBound,
-                            timestamp,
-                            statements,
-                            response));
+            HistoryEvent event = new HistoryEvent(
+                    RequestIds.getTransactionId(id, index), sendNanos, lowerBound, timestamp, statements, response);
+            run.recorder().recordEvent(event);
             lowerBound = Math.max(lowerBound, timestamp);
+            if (event.hasCommitted()) {
+                commitTimestamps.add(timestamp);
+            }
+        }
+
+        /** Passes the request to the auditors. Each of its transactions must have committed or been fenced. */
+        void scheduleAudit(@Nullable Reply reply) {
+            if (hasId() && options.hasAudits() && operation.kind().commitsOnSuccess()) {
+                run.resolvedRequests()
+                        .add(new ResolvedRequest(submission, atomicMode, commitTimestamps, reply, servingTime, 0)
+                                .postponeCheck(Duration.ofMillis(random.nextInt(2000))));
+            }
         }
 
         @Override
         public String toString() {
-            return operation.kind() + " " + id + " of session " + sessionId + " " + operation.getStatements();
+            return "%s %s of session %s %s"
+                    .formatted(operation.kind(), id, sessionCommits.getSessionId(), operation.getStatements());
         }
     }
 
     HistorySession(HistoryRun run, Recovery recovery, List<String> setupStatements, RandomGenerator random) {
         this.run = run;
+        this.options = run.options();
         this.violations = run.violations();
         this.recovery = recovery;
+        this.atomicMode = setupStatements.contains(HistoryConnection.ATOMIC_MODE_STATEMENT);
         this.random = random;
-        connection = new HistoryConnection(run.database(), setupStatements);
-        duplicateConnection =
-                recovery == Recovery.RESUBMISSION ? new HistoryConnection(run.database(), setupStatements) : connection;
+        sessionCommits = new SessionCommits(run, "");
+        connection = new HistoryConnection(run.database(), options, setupStatements);
+        duplicateConnection = recovery == Recovery.RESUBMISSION
+                ? new HistoryConnection(run.database(), options, setupStatements)
+                : connection;
+    }
+
+    private String takeId() {
+        String id = unconsumedId;
+        unconsumedId = null;
+        if (id != null) {
+            return id;
+        }
+        boolean isTimed = options.hasFeature(Feature.TIMED_ID) && random.nextInt(3) > 0;
+        return (isTimed ? TIMED_ID_PREFIX + System.currentTimeMillis() + ":" : "") + UUID.randomUUID();
+    }
+
+    /** A few transactions stay open for seconds, so that their commit has much to catch up on. */
+    private Duration drawCommitDelay() {
+        return Duration.ofMillis(random.nextInt(4) == 0 ? 0 : random.nextInt(1, random.nextInt(50) == 0 ? 3000 : 20));
     }
 
     /**
      * Sends an operation and records what happened to it.
      *
-     * @return whether it succeeded
+     * @return whether it was acknowledged, or all of its writes were found to have committed
      * @throws SQLException if no host accepts a connection, or an outcome cannot be looked up, within the retry timeout
      */
     boolean sendOperation(Operation operation) throws SQLException {
         connection.connectToGateway(random.nextInt(OPERATIONS_PER_REBALANCE) == 0);
-        if (!sessionId.equals(connection.getSessionId())) {
-            sessionId = connection.getSessionId();
-            unlistedTimestamps.clear();
+        if (!sessionCommits.getSessionId().equals(connection.getSessionId())) {
+            sessionCommits = new SessionCommits(run, connection.getSessionId());
         }
         Request request = new Request(operation);
-        boolean mayResubmit = recovery == Recovery.RESUBMISSION && operation.isResubmittable();
+        boolean mayResubmit = recovery == Recovery.RESUBMISSION && request.isResubmittable();
         if (mayResubmit && random.nextInt(5) == 0) {
             CompletableFuture<Reply> duplicate = CompletableFuture.supplyAsync(
                     () -> request.sendAgain(duplicateConnection), Thread::startVirtualThread);
-            return recordReplies(request, request.send(), duplicate.join(), false);
+            recordReplies(request, request.send(), duplicate.join(), false);
+            return request.isComplete();
         }
         Reply reply = request.send();
         if (mayResubmit && (reply.hasErrorClass(ErrorClass.UNKNOWN_OUTCOME) || random.nextInt(5) == 0)) {
-            return recordReplies(request, reply, request.sendAgain(duplicateConnection), true);
-        }
-        if (reply.error() != null) {
+            recordReplies(request, reply, request.sendAgain(duplicateConnection), true);
+        } else if (reply.error() != null) {
             recordError(request, reply);
         } else if (operation.kind() == Kind.EXPLICIT_REFUSED) {
             violations.report("missing_refusal", "expected SQLSTATE 25001: %s", request);
-        } else if (operation.kind() != Kind.EXPLICIT_ROLLBACK) {
+        } else if (operation.kind().commitsOnSuccess()) {
             recordResults(request, reply);
+        } else {
+            recordAbort(request, reply);
+            releaseId(request);
         }
-        return reply.error() == null;
+        return reply.error() == null || (operation.getWriteCount() > 0 && request.isComplete());
     }
 
-    /** Records a request that was submitted twice, and returns whether one submission succeeded. */
-    private boolean recordReplies(Request request, Reply first, Reply second, boolean isSequential)
-            throws SQLException {
+    /** Records a request that was submitted twice. */
+    private void recordReplies(Request request, Reply first, Reply second, boolean isSequential) throws SQLException {
         if (random.nextInt(10) == 0) {
             duplicateConnection.moveToNextGateway();
         }
-        if (first.error() != null) {
-            connection.recoverFromError(request.operation, first);
-        }
+        Operation operation = request.operation;
         boolean isValid;
         if (first.error() == null) {
             recordResults(request, first);
-            isValid = Resubmissions.isValidDuplicate(request.operation, first, second, isSequential);
+            isValid = Resubmissions.isValidDuplicate(operation, first, second, isSequential);
         } else if (second.error() == null) {
             recordResults(request, second);
-            isValid = Resubmissions.isValidDuplicate(request.operation, second, first, false);
+            isValid = Resubmissions.isValidDuplicate(operation, second, first, false);
         } else {
-            long lastCommitTimestamp = recordCommittedPrefix(request, true) == request.operation.getWriteCount()
-                    ? request.lowerBound
-                    : Long.MAX_VALUE;
-            isValid = Resubmissions.isValidError(first, lastCommitTimestamp)
-                    && Resubmissions.isValidError(second, lastCommitTimestamp);
+            recordCommittedPrefix(request, true, null);
+            long lastCommitTimestamp = request.isComplete() ? request.lowerBound : Long.MAX_VALUE;
+            isValid = Resubmissions.isValidError(operation, first, lastCommitTimestamp)
+                    && Resubmissions.isValidError(operation, second, lastCommitTimestamp);
         }
         if (!isValid) {
             reportReplies(request, first, second);
         }
-        return first.error() == null || second.error() == null;
     }
 
     private void reportReplies(Request request, Reply first, Reply second) {
@@ -199,7 +247,7 @@ final class HistorySession implements AutoCloseable {
                     reply.commitTimestamp(),
                     reply.results().size(),
                     request);
-            recordCommittedPrefix(request, true);
+            recordCommittedPrefix(request, true, null);
             return;
         }
         int start = 0;
@@ -208,17 +256,27 @@ final class HistorySession implements AutoCloseable {
             List<StatementResult> ownResults = reply.results().subList(start, start + statements.size());
             start += statements.size();
             if (index < timestamps.size()) {
-                request.recordEvent(index, timestamps.get(index), statements, new Response.Commit(ownResults));
+                request.recordEvent(
+                        index,
+                        timestamps.get(index),
+                        statements,
+                        new Response.Commit(ownResults, reply.readTimestamp()));
                 run.stalls().recordCommit();
             } else {
                 long timestamp = operation.kind() == Kind.READ_AS_OF ? request.lowerBound : reply.readTimestamp();
                 request.recordEvent(index, timestamp, statements, new Response.Read(ownResults));
             }
         }
-        if (!timestamps.isEmpty() && random.nextInt(operation.kind() == Kind.SWEEP ? 3 : 50) == 0) {
+        if (timestamps.isEmpty()) {
+            return;
+        }
+        if (random.nextInt(operation.kind().isRare() ? 3 : 50) == 0) {
             checkAcknowledgedOutcomes(request, reply);
-        } else if (recovery == Recovery.SESSION_LOOK_UP) {
-            unlistedTimestamps.addAll(timestamps);
+        } else if (!request.hasId()) {
+            sessionCommits.addCommits(timestamps, request.servingTime);
+        }
+        if (operation.kind().isRare() || random.nextInt(OPERATIONS_PER_AUDIT) == 0) {
+            request.scheduleAudit(reply);
         }
     }
 
@@ -227,12 +285,14 @@ final class HistorySession implements AutoCloseable {
         List<Outcome> outcomes = lookUpOutcomes(request, false);
         if (!outcomes.stream().map(Outcome::commitTimestamp).toList().equals(reply.noticeTimestamps())
                 || (reply.results().size() == 1
+                        && Statements.isCountedWrite(
+                                request.operation.getStatements().getFirst())
                         && outcomes.getFirst().rowCount()
                                 != reply.results().getFirst().rowCount())) {
             violations.report(
                     "outcome", "look-up returned %s, expected %s: %s", outcomes, reply.describeReply(), request);
         }
-        if (recovery != Recovery.SESSION_LOOK_UP && request.operation.isResubmittable()) {
+        if (request.isResubmittable()) {
             Reply repeated = request.sendAgain(connection);
             if (!Resubmissions.isValidDuplicate(request.operation, reply, repeated, true)) {
                 reportReplies(request, reply, repeated);
@@ -244,28 +304,39 @@ final class HistorySession implements AutoCloseable {
         Operation operation = request.operation;
         String sqlState = reply.getEnding();
         boolean unknown = reply.hasErrorClass(ErrorClass.UNKNOWN_OUTCOME);
-        connection.recoverFromError(operation, reply);
         int writeCount = operation.getWriteCount();
         // A look-up also fences the id, which would hide a late commit, so most definite errors get none.
         boolean lookUp =
                 unknown || sqlState.startsWith("XX") || operation.transactions().size() > 1 || random.nextInt(10) == 0;
-        int committedCount = lookUp ? recordCommittedPrefix(request, unknown) : 0;
+        if (lookUp && writeCount > 0) {
+            recordCommittedPrefix(request, unknown, reply);
+        } else {
+            releaseId(request);
+        }
+        int committedCount = request.commitTimestamps.size();
+        if (committedCount == 0) {
+            recordAbort(request, reply);
+        }
         if (!unknown && committedCount == operation.transactions().size()) {
             violations.report("outcome", "committed despite %s: %s", reply.describeReply(), request);
-        } else if (reply.isConstraintViolation() && committedCount < writeCount) {
-            boolean timed = reply.commitTimestamp() > Math.max(request.lowerBound, request.previousCommitTimestamp);
+        } else if (reply.hasDataError()) {
+            // The manual promises a timestamp for errors that depend on rows, not for those that depend on the schema.
+            boolean timed = sqlState.startsWith("23")
+                    && reply.commitTimestamp() > Math.max(request.lowerBound, request.previousCommitTimestamp);
             request.recordEvent(
                     committedCount,
                     timed ? reply.commitTimestamp() : request.lowerBound,
                     operation.getRolledBackStatements(committedCount),
                     timed ? new Response.Failure(sqlState) : new Response.UntimedFailure(sqlState, reply.endNanos()));
-        } else if (reply.hasErrorClass(ErrorClass.PERMANENT) && !isExpectedError(operation.kind(), sqlState)) {
+        } else if (reply.hasErrorClass(ErrorClass.PERMANENT)
+                && !(operation.kind() == Kind.EXPLICIT_REFUSED && sqlState.equals("25001"))) {
             violations.report("unexpected_error", "%s: %s", reply.describeReply(), request);
+        } else if (writeCount == 0
+                && sqlState.equals("40001")
+                && reply.results().size() == operation.getStatements().size()) {
+            violations.report("read_only_abort", "%s: %s", reply.describeReply(), request);
         }
-        if (lookUp
-                && committedCount < writeCount
-                && recovery != Recovery.SESSION_LOOK_UP
-                && operation.isResubmittable()) {
+        if (lookUp && !request.isComplete() && request.isResubmittable()) {
             Reply fenced = request.sendAgain(connection);
             if (fenced.error() == null) {
                 violations.report("resubmission", "returned %s after a fence: %s", fenced.describeReply(), request);
@@ -273,23 +344,50 @@ final class HistorySession implements AutoCloseable {
         }
     }
 
-    private static boolean isExpectedError(Kind kind, String sqlState) {
-        return (kind == Kind.EXPLICIT_REFUSED && sqlState.equals("25001"))
-                || (kind == Kind.READ_NEW_VIEW && sqlState.equals("42P01"));
+    /** Records the results that an interactive transaction received before it rolled back. */
+    private void recordAbort(Request request, Reply reply) {
+        if (request.operation.kind().isInteractive() && !reply.results().isEmpty()) {
+            request.recordEvent(
+                    0,
+                    request.lowerBound,
+                    request.operation.getStatements().subList(0, reply.results().size()),
+                    new Response.UntimedRead(reply.results(), reply.endNanos()));
+        }
     }
 
-    /** Looks up every write transaction, records those that committed, and returns their number. */
-    private int recordCommittedPrefix(Request request, boolean isUnknown) throws SQLException {
+    /** Lets the next request use the id of one that wrote nothing and was not fenced. */
+    private void releaseId(Request request) {
+        if (options.hasFeature(Feature.REUSED_ID)
+                && System.nanoTime() - request.sendNanos < MAX_REUSED_ID_AGE.toNanos()
+                && random.nextBoolean()) {
+            unconsumedId = request.id;
+        }
+    }
+
+    /**
+     * Looks up every write transaction, and records those that committed.
+     *
+     * @param onlyReply the reply, if there was only one submission
+     */
+    private void recordCommittedPrefix(Request request, boolean isUnknown, @Nullable Reply onlyReply)
+            throws SQLException {
+        Operation operation = request.operation;
         List<Outcome> outcomes = lookUpOutcomes(request, isUnknown);
-        int writeCount = request.operation.getWriteCount();
+        int writeCount = operation.getWriteCount();
         if (outcomes.size() > writeCount) {
             violations.report("outcome", "expected at most %d outcomes, but got %s: %s", writeCount, outcomes, request);
         }
-        int committedCount = 0;
         for (int index = 0; index < Math.min(outcomes.size(), writeCount); index++) {
             Outcome outcome = outcomes.get(index);
-            if (outcome.committed()) {
-                if (committedCount++ != index) {
+            List<Sql> statements = operation.transactions().get(index).statements();
+            if (outcome.isUnknown()) {
+                violations.report(
+                        "outcome_expired",
+                        "the look-up returned unknown after %d s of serving time, so the history is incomplete: %s",
+                        run.stalls().getServingTime().minus(request.servingTime).toSeconds(),
+                        request);
+            } else if (outcome.isCommitted()) {
+                if (request.commitTimestamps.size() != index) {
                     violations.report(
                             "partial_pipeline",
                             "transaction %d committed but an earlier one did not: %s",
@@ -299,40 +397,39 @@ final class HistorySession implements AutoCloseable {
                 request.recordEvent(
                         index,
                         outcome.commitTimestamp(),
-                        request.operation.transactions().get(index).statements(),
-                        new Response.RecoveredCommit(outcome.rowCount()));
+                        statements,
+                        onlyReply != null && onlyReply.results().size() == statements.size()
+                                ? new Response.Commit(onlyReply.results(), onlyReply.readTimestamp())
+                                : new Response.RecoveredCommit(outcome.rowCount()));
             }
         }
-        if (committedCount > 0 && request.operation.commitsWithNext(committedCount - 1)) {
+        int committedCount = request.commitTimestamps.size();
+        if (committedCount > 0 && operation.commitsWithNext(committedCount - 1)) {
             violations.report(
                     "partial_pipeline",
                     "blind transaction %d committed without the write that ends it: %s",
                     committedCount,
                     request);
         }
-        return committedCount;
+        if (isUnknown || random.nextInt(OPERATIONS_PER_AUDIT) == 0) {
+            request.scheduleAudit(null);
+        }
     }
 
     /** Returns the outcomes of the write transactions in order. A session's list omits those that did not commit. */
     private List<Outcome> lookUpOutcomes(Request request, boolean isUnknown) throws SQLException {
-        if (recovery != Recovery.SESSION_LOOK_UP) {
-            return connection.lookUpRequest(request.id, request.operation.getWriteCount());
+        int writeCount = request.operation.getWriteCount();
+        if (request.hasId()) {
+            return options.hasFeature(Feature.PIPELINE_LOOK_UP) && random.nextInt(4) > 0
+                    ? connection.lookUpPipeline(request.id, writeCount)
+                    : connection.lookUpTransactions(request.id, writeCount);
         }
         // Only a look-up from another session is final.
         if (isUnknown || random.nextInt(5) == 0) {
             connection.moveToNextGateway();
         }
-        List<Outcome> outcomes = connection.lookUpSession(sessionId, listedTimestamp);
         run.countEnding("session_look_up", isUnknown ? "unknown" : "known");
-        List<Long> timestamps = outcomes.stream().map(Outcome::commitTimestamp).toList();
-        int earlierCount = Math.min(unlistedTimestamps.size(), outcomes.size());
-        if (!timestamps.subList(0, earlierCount).equals(unlistedTimestamps)) {
-            violations.report(
-                    "outcome", "listed %s, expected %s and then those of %s", timestamps, unlistedTimestamps, request);
-        }
-        unlistedTimestamps.clear();
-        listedTimestamp = timestamps.isEmpty() ? listedTimestamp : timestamps.getLast();
-        return outcomes.subList(earlierCount, outcomes.size());
+        return sessionCommits.lookUpLaterCommits(connection);
     }
 
     @Override

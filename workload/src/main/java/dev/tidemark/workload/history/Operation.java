@@ -6,14 +6,18 @@ import java.util.List;
 
 /** One request of a history session, divided into the transactions that the documented rules make of it. */
 record Operation(Kind kind, List<Transaction> transactions) {
+    static final String SWEEP_RETURNING_CLAUSE = " RETURNING age AS swept_age";
+
     /** The ways of sending transactions. */
     enum Kind {
         SINGLE_WRITE,
         SWEEP,
         READ,
         READ_AS_OF,
-        /** A read of a view that was just created, which a delayed DROP from a failed gateway can remove. */
+        /** A read of a view that was just created. */
         READ_NEW_VIEW,
+        COPY,
+        DDL,
         SPLIT_PIPELINE,
         ATOMIC_PIPELINE,
         /** BEGIN, one round trip per statement, COMMIT. */
@@ -21,10 +25,35 @@ record Operation(Kind kind, List<Transaction> transactions) {
         /** BEGIN, one round trip per statement, ROLLBACK. */
         EXPLICIT_ROLLBACK,
         /** BEGIN, blind writes, and a read-dependent write that must be refused with 25001. */
-        EXPLICIT_REFUSED;
+        EXPLICIT_REFUSED,
+        /** In atomic mode: BEGIN, any statements with one round trip each, COMMIT. */
+        INTERACTIVE_COMMIT,
+        /** In atomic mode: BEGIN, any statements with one round trip each, ROLLBACK. */
+        INTERACTIVE_ROLLBACK,
+        /** In atomic mode: any statements, each followed by Flush, and then Sync. */
+        FLUSHED_PIPELINE;
+
+        /** Returns whether results arrive before the commit. */
+        boolean isStepwise() {
+            return this == EXPLICIT_COMMIT || this == EXPLICIT_ROLLBACK || this == EXPLICIT_REFUSED || isInteractive();
+        }
 
         boolean isExplicit() {
-            return this == EXPLICIT_COMMIT || this == EXPLICIT_ROLLBACK || this == EXPLICIT_REFUSED;
+            return isStepwise() && this != FLUSHED_PIPELINE;
+        }
+
+        /** Returns whether results of read-dependent writes arrive before the commit. */
+        boolean isInteractive() {
+            return this == INTERACTIVE_COMMIT || this == INTERACTIVE_ROLLBACK || this == FLUSHED_PIPELINE;
+        }
+
+        boolean commitsOnSuccess() {
+            return this != EXPLICIT_ROLLBACK && this != EXPLICIT_REFUSED && this != INTERACTIVE_ROLLBACK;
+        }
+
+        /** Returns whether the outcomes of this kind need a higher sampling rate to be checked at all. */
+        boolean isRare() {
+            return this == SWEEP || this == DDL || this == COPY;
         }
     }
 
@@ -43,13 +72,16 @@ record Operation(Kind kind, List<Transaction> transactions) {
         return transactions.size() - (transactions.getLast().type() == Transaction.Type.READ_ONLY ? 1 : 0);
     }
 
-    /** Returns whether a second submission under the same request id must return the first results. */
-    boolean isResubmittable() {
-        // The queries of an explicit transaction are evaluated again.
-        return kind == Kind.EXPLICIT_COMMIT
-                ? getStatements().stream()
-                        .noneMatch(statement -> statement.text().startsWith("SELECT"))
-                : getWriteCount() > 0 && !kind.isExplicit();
+    /** Returns whether the results can include rows of a staged write, which are not retained for a resubmission. */
+    boolean mayStageReturnedRows() {
+        return getStatements().stream().anyMatch(statement -> statement.text().endsWith(SWEEP_RETURNING_CLAUSE));
+    }
+
+    Operation replaceStatements(int transactionIndex, List<Sql> statements) {
+        List<Transaction> replaced = new ArrayList<>(transactions);
+        replaced.set(
+                transactionIndex, new Transaction(replaced.get(transactionIndex).type(), statements));
+        return new Operation(kind, replaced);
     }
 
     /** Returns the statements that roll back as a unit if the transaction at {@code index} is the first to fail. */

@@ -1,7 +1,5 @@
 package dev.tidemark.workload.history;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.workload.client.Session;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.client.StatementResult;
@@ -28,11 +26,12 @@ final class ReferenceEngine implements AutoCloseable {
     /**
      * The effect of a transaction.
      *
-     * @param results one result per statement, if none failed
-     * @param sqlStates the constraint violations. Execution continues after the first, because a server that defers
-     *     uniqueness checks to the commit can report a later one.
+     * @param results one result per statement; that of a failed one is {@link Statements#createErrorResult}
+     * @param sqlStates the errors. Execution continues after the first, because a server that defers uniqueness checks
+     *     to the commit can report a later one.
+     * @param hasFailed whether a statement failed that is not recoverable
      */
-    record Evaluation(List<StatementResult> results, Set<String> sqlStates) {}
+    record Evaluation(List<StatementResult> results, Set<String> sqlStates, boolean hasFailed) {}
 
     ReferenceEngine() throws SQLException {
         Properties properties = new Properties();
@@ -42,37 +41,50 @@ final class ReferenceEngine implements AutoCloseable {
             for (String ddl : HistorySchema.getCreateStatements("VIEW")) {
                 statement.execute(ddl);
             }
-            for (HistorySchema.Relation view : HistorySchema.TRANSIENT_VIEWS) {
-                statement.execute(view.formatCreateView("VIEW"));
-            }
         }
         connection.setAutoCommit(false);
     }
 
-    /** Runs a transaction, and keeps its effect if {@code commit} is set and no statement failed. */
+    /** Runs a transaction, and keeps its effect if {@code commit} is set and it did not fail. */
     Evaluation evaluateTransaction(List<Sql> statements, boolean commit) throws SQLException {
-        Evaluation evaluation = new Evaluation(new ArrayList<>(), new TreeSet<>());
+        List<StatementResult> results = new ArrayList<>();
+        Set<String> sqlStates = new TreeSet<>();
+        boolean hasFailed = false;
         for (Sql statement : statements) {
             try {
-                evaluation.results.add(executeStatement(statement));
+                results.add(executeStatement(statement));
             } catch (SQLiteException e) {
-                evaluation.sqlStates.add(translateError(e));
+                String sqlState = translateError(e, statement);
+                sqlStates.add(sqlState);
+                results.add(Statements.createErrorResult(sqlState));
+                hasFailed |= !Statements.isRecoverable(statement);
                 // The driver finalizes a statement after some errors.
-                requireNonNull(preparedStatements.remove(statement.text())).close();
+                try (PreparedStatement _ = preparedStatements.remove(statement.text())) {
+                    continue;
+                }
             }
         }
-        if (commit && evaluation.sqlStates.isEmpty()) {
+        if (commit && !hasFailed) {
             connection.commit();
         } else {
             connection.rollback();
         }
-        return evaluation;
+        return new Evaluation(results, sqlStates, hasFailed);
     }
 
     private StatementResult executeStatement(Sql sql) throws SQLException {
+        if (CopyStatements.isCopy(sql)) {
+            return copyRows(CopyStatements.generateRows(sql));
+        }
+        if (!Statements.isQuery(sql) && !Statements.isCountedWrite(sql)) {
+            try (Statement statement = connection.createStatement()) {
+                statement.execute(translateStatement(sql.text()));
+            }
+            return StatementResult.ofRowCount(0);
+        }
         PreparedStatement statement = preparedStatements.get(sql.text());
         if (statement == null) {
-            statement = connection.prepareStatement(sql.text());
+            statement = connection.prepareStatement(translateStatement(sql.text()));
             preparedStatements.put(sql.text(), statement);
         }
         Session.bindParameters(statement, sql);
@@ -84,11 +96,37 @@ final class ReferenceEngine implements AutoCloseable {
         }
     }
 
-    private static String translateError(SQLiteException error) throws SQLiteException {
+    private StatementResult copyRows(List<CopyStatements.ImportRow> rows) throws SQLException {
+        for (CopyStatements.ImportRow row : rows) {
+            executeStatement(Sql.of(
+                    "INSERT INTO " + CopyStatements.TABLE_NAME + " VALUES (?, ?, ?)",
+                    row.accountId(),
+                    row.amount(),
+                    row.payload()));
+        }
+        return StatementResult.ofRowCount(rows.size());
+    }
+
+    /** Replaces the syntax that SQLite lacks by syntax with the same meaning in a serial run. */
+    private static String translateStatement(String text) {
+        return text.replace("TRUNCATE ", "DELETE FROM ")
+                .replace("MATERIALIZED VIEW", "VIEW")
+                .replace(" WITH (result_table)", "")
+                .replace(" SKIP LOCKED", "")
+                .replace(Statements.LOCKING_CLAUSE, "");
+    }
+
+    private static String translateError(SQLiteException error, Sql statement) throws SQLiteException {
+        String message = String.valueOf(error.getMessage());
+        if (message.contains("no such column") || message.contains("has no column named")) {
+            return "42703";
+        }
         return switch (error.getResultCode()) {
             case SQLITE_CONSTRAINT_PRIMARYKEY, SQLITE_CONSTRAINT_UNIQUE -> "23505";
             case SQLITE_CONSTRAINT_NOTNULL -> "23502";
             case SQLITE_CONSTRAINT_CHECK -> "23514";
+            // ALTER TABLE does not say which kind of constraint the existing rows violate.
+            case SQLITE_CONSTRAINT -> statement.text().endsWith("SET NOT NULL") ? "23502" : "23514";
             default -> throw error;
         };
     }

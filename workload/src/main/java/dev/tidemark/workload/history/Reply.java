@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The server's answer to one submission of an operation.
  *
- * @param results one result per statement, or none after an error
+ * @param results one result per statement, or after an error those of the earlier round trips
  * @param noticeTimestamps the timestamps of the commit notices
  * @param commitTimestamp the parameter {@code tidemark.commit_timestamp} afterward, or 0
  * @param readTimestamp the parameter {@code tidemark.read_timestamp} afterward, or 0
@@ -30,8 +30,9 @@ record Reply(
         return error == null ? "ok" : String.valueOf(error.getSQLState());
     }
 
-    boolean isConstraintViolation() {
-        return getEnding().startsWith("23");
+    /** Returns whether the error depends on the rows or on the schema, and so must occur in the serial replay. */
+    boolean hasDataError() {
+        return getEnding().startsWith("23") || getEnding().equals("42703");
     }
 
     String describeReply() {

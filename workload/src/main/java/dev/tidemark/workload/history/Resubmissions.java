@@ -1,11 +1,19 @@
 package dev.tidemark.workload.history;
 
 import dev.tidemark.workload.client.ErrorClass;
+import dev.tidemark.workload.client.Sql;
+import dev.tidemark.workload.client.StatementResult;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** The rules for the replies to several submissions of one request id. */
 final class Resubmissions {
+    static final String FENCED = "55000";
+    static final String RESULTS_NOT_RETAINED = "TM001";
+    static final String OTHER_STATEMENTS = "TM002";
+    static final String ID_TOO_OLD = "TM003";
+    static final String PIPELINE_FENCED = "TM004";
+
     private Resubmissions() {}
 
     /**
@@ -15,26 +23,38 @@ final class Resubmissions {
      */
     static boolean isValidDuplicate(Operation operation, Reply committed, Reply other, boolean isLater) {
         if (other.error() != null) {
-            return isValidError(other, isLater ? Long.MIN_VALUE : committed.commitTimestamp());
+            return isValidError(operation, other, isLater ? Long.MIN_VALUE : committed.commitTimestamp());
         }
-        // A query after the last write is not recorded, so each submission evaluates it.
-        int recordedCount = operation.transactions().subList(0, operation.getWriteCount()).stream()
-                .map(Transaction::statements)
-                .mapToInt(List::size)
-                .sum();
         return other.noticeTimestamps().equals(committed.noticeTimestamps())
-                && other.results().size() == committed.results().size()
-                && IntStream.range(0, recordedCount)
-                        .allMatch(index -> committed
-                                .results()
-                                .get(index)
-                                .describeDifference(other.results().get(index))
-                                .isEmpty());
+                && hasSameResults(operation, committed.results(), other.results());
     }
 
-    /** A constraint violation is valid only in a state before {@code lastCommitTimestamp}, which completes the request. */
-    static boolean isValidError(Reply reply, long lastCommitTimestamp) {
+    /**
+     * Returns whether one submission of a request can fail with {@code reply}.
+     *
+     * @param lastCommitTimestamp the commit that completes the request, after which no data-dependent error is valid;
+     *     {@code Long.MIN_VALUE} if it precedes the submission, and {@code Long.MAX_VALUE} if there is none
+     */
+    static boolean isValidError(Operation operation, Reply reply, long lastCommitTimestamp) {
+        if (reply.getEnding().equals(RESULTS_NOT_RETAINED)) {
+            boolean lostRace = operation.kind().isStepwise() && lastCommitTimestamp != Long.MIN_VALUE;
+            return lastCommitTimestamp != Long.MAX_VALUE && (lostRace || operation.mayStageReturnedRows());
+        }
         return !reply.hasErrorClass(ErrorClass.PERMANENT)
-                || (reply.isConstraintViolation() && reply.commitTimestamp() < lastCommitTimestamp);
+                || (reply.hasDataError() && reply.commitTimestamp() < lastCommitTimestamp);
+    }
+
+    /** Compares the recorded results. Queries after the last write, and those that are answered at once, run again. */
+    static boolean hasSameResults(Operation operation, List<StatementResult> expected, List<StatementResult> actual) {
+        List<Sql> recordedStatements = operation.transactions().subList(0, operation.getWriteCount()).stream()
+                .flatMap(transaction -> transaction.statements().stream())
+                .toList();
+        return actual.size() == expected.size()
+                && IntStream.range(0, recordedStatements.size())
+                        .filter(index ->
+                                !(operation.kind().isStepwise() && Statements.isQuery(recordedStatements.get(index))))
+                        .allMatch(index -> expected.get(index)
+                                .describeDifference(actual.get(index))
+                                .isEmpty());
     }
 }

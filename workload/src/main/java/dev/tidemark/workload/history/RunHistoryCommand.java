@@ -3,6 +3,7 @@ package dev.tidemark.workload.history;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.client.ClusterUrl;
 import dev.tidemark.workload.client.Database;
@@ -22,9 +23,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -45,6 +49,7 @@ import picocli.CommandLine.Option;
                 "Send random concurrent statements and compare every answer with a serial replay on SQLite. With --url, replaces the tables named history_*. With --data-dir, starts a temporary cluster and injects faults.")
 public final class RunHistoryCommand implements Callable<Integer> {
     private static final int PROGRESS_INTERVAL_SECONDS = 5;
+    private static final int MIN_RETENTION_SECONDS = 20;
 
     @ArgGroup(multiplicity = "1")
     Target target = new Target();
@@ -56,9 +61,34 @@ public final class RunHistoryCommand implements Callable<Integer> {
             names = "--faults",
             paramLabel = "KINDS",
             description =
-                    "With --data-dir: all (default), none, or a comma-separated list of kill, pause, restart, kill_minority, kill_all, empty_disk, old_disk, corrupt_disk, partition, one_way_partition, partial_partition, slow_disk, failed_disk, clock_jump, membership.")
+                    "With --data-dir: all (default), none, or a comma-separated list of kill, pause, restart, kill_minority, kill_all, empty_disk, old_disk, corrupt_disk, partition, one_way_partition, partial_partition, slow_disk, failed_disk, clock_jump, membership, overlap, long_pause, long_partition, long_log_outage, long_worker_outage.")
     @Nullable
     String faultNames;
+
+    @Option(
+            names = "--retention",
+            paramLabel = "SECONDS",
+            description =
+                    "With a long_* fault, which outlasts it: the retention of outcomes and of history (default: ${DEFAULT-VALUE}).")
+    int retentionSeconds = 40;
+
+    @Option(
+            names = "--without",
+            paramLabel = "FEATURE",
+            split = ",",
+            description =
+                    "Parts of the load to leave out: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}). With --url, FLUSH and OTHER_USER are left out, because they cannot authenticate.")
+    Set<Feature> omittedFeatures = EnumSet.of(
+            Feature.STAGED_AFTER_BLIND,
+            Feature.RESUBMITTED_DDL,
+            Feature.LATE_RESUBMISSION,
+            Feature.REUSED_ID,
+            Feature.OTHER_USER,
+            Feature.TIMED_ID,
+            Feature.PIPELINE_LOOK_UP,
+            Feature.INTERACTIVE,
+            Feature.FLUSH,
+            Feature.FOR_UPDATE);
 
     @Option(
             names = "--duration",
@@ -100,24 +130,40 @@ public final class RunHistoryCommand implements Callable<Integer> {
         checkArgument(
                 durationSeconds > 0 && sessionCount > 0 && ratePerSecond > 0 && replicaCount > 0,
                 "--duration, --sessions, --rate and --replicas must be positive");
+        checkArgument(
+                retentionSeconds >= MIN_RETENTION_SECONDS,
+                "--retention must be at least %s, but is %s",
+                MIN_RETENTION_SECONDS,
+                retentionSeconds);
+        Set<Feature> features = Sets.complementOf(omittedFeatures, Feature.class);
         if (target.url != null) {
             checkArgument(
                     faultNames == null, "--faults needs --data-dir: faults are injected only into a temporary cluster");
-            return checkHistory(target.url.connectToDatabase(), null).printReport(System.out, common.json);
+            features.removeAll(Set.of(Feature.FLUSH, Feature.OTHER_USER));
+            return checkHistory(target.url.connectToDatabase(), HistoryOptions.ofDefaultRetentions(features), null)
+                    .printReport(System.out, common.json);
         }
-        try (FaultyCluster cluster = new FaultyCluster(
-                requireNonNull(target.cluster), FaultKind.parseKinds(Objects.requireNonNullElse(faultNames, "all")))) {
-            return checkHistory(new Database(ClusterUrl.parse(cluster.startCluster())), cluster)
+        ClusterOptions clusterOptions = requireNonNull(target.cluster);
+        Set<FaultKind> kinds = FaultKind.parseKinds(Objects.requireNonNullElse(faultNames, "all"));
+        HistoryOptions options = HistoryOptions.ofDefaultRetentions(features);
+        if (!Collections.disjoint(kinds, FaultKind.LONG_KINDS)) {
+            Duration retention = Duration.ofSeconds(retentionSeconds);
+            options = new HistoryOptions(features, retention, retention, true);
+            clusterOptions.startArguments.add("--set=outcome-retention-seconds=" + retentionSeconds);
+            clusterOptions.startArguments.add("--set=history-retention-seconds=" + retentionSeconds);
+        }
+        try (FaultyCluster cluster = new FaultyCluster(clusterOptions, kinds)) {
+            return checkHistory(new Database(ClusterUrl.parse(cluster.startCluster())), options, cluster)
                     .printReport(System.out, common.json);
         }
     }
 
-    private HistoryReport checkHistory(Database database, @Nullable FaultyCluster cluster)
+    private HistoryReport checkHistory(Database database, HistoryOptions options, @Nullable FaultyCluster cluster)
             throws SQLException, IOException {
         checkArgument(
                 database.getDialect() == Dialect.TIDEMARK,
                 "history needs commit timestamps, which only Tidemark reports");
-        HistoryRun run = new HistoryRun(database);
+        HistoryRun run = HistoryRun.createRun(database, options);
         try (HistoryChecker checker = new HistoryChecker(run.violations());
                 Writer output = historyFile == null ? null : Files.newBufferedWriter(historyFile);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
@@ -165,7 +211,12 @@ public final class RunHistoryCommand implements Callable<Integer> {
         load.startSessions(sessionCount, ratePerSecond);
         try {
             if (cluster != null) {
-                faults = new FaultRunner(cluster, common.seed, run.stalls(), run.violations())
+                faults = new FaultRunner(
+                                cluster,
+                                common.seed,
+                                run.options().getLongFaultDuration(),
+                                run.stalls(),
+                                run.violations())
                         .injectFaultsWhile(running);
             }
             while (running.getAsBoolean()) {

@@ -46,6 +46,7 @@ record StatementShape(int weight, String text, List<String> parameterNames) {
             case "flag" -> drawSkewedKey(200, random);
             case "unusedFlag" -> random.nextLong(1000, 1L << 40);
             case "bulk" -> drawSkewedKey(HistorySchema.BULK_ROW_COUNT, random);
+            case "dock" -> random.nextLong(HistorySchema.DOCK_COUNT) + 1;
             case "code" -> random.nextLong(300);
             case "amount" -> random.nextLong(500);
             case "delta" -> random.nextLong(-60, 80);

@@ -14,6 +14,8 @@ final class StatementShapes {
             of(3, "INSERT INTO history_audit VALUES ({account}, {amount}), ({account}, 1), ({account}, 1)"),
             of(8, "INSERT INTO history_flags VALUES ({unusedFlag}, {account}, {digit})"),
             of(2, "INSERT INTO history_flags VALUES ({flag}, {account}, {digit}) RETURNING id"),
+            of(1, "INSERT INTO history_docks (id, quantity, carrier) VALUES ({dock}, 1, {unusedFlag})"),
+            of(1, "INSERT INTO history_jobs VALUES ({flag}, {digit}, NULL)"),
             of(1, "INSERT INTO history_accounts VALUES ({account}, {group}, {amount}, {code}, {note})"));
 
     static final List<StatementShape> FAILING_WRITES = List.of(
@@ -117,6 +119,81 @@ final class StatementShapes {
                     2,
                     "INSERT INTO history_bulk VALUES ({bulk}, {account}, {age}, 'small') ON CONFLICT (id) DO UPDATE SET account_id = excluded.account_id"));
 
+    /** Writes that depend on an aggregate, a join or a view. A parity test makes almost any stale input visible. */
+    static final List<StatementShape> GUARDED_WRITES = List.of(
+            of(
+                    2,
+                    "UPDATE history_accounts SET balance = balance + 3 WHERE id = {account} AND (SELECT sum(balance) FROM history_accounts WHERE group_id = {group}) % 2 = 0"),
+            of(
+                    1,
+                    "INSERT INTO history_audit SELECT {account}, sum(balance) FROM history_accounts HAVING sum(balance) % 3 > 0 RETURNING amount"),
+            of(
+                    1,
+                    "INSERT INTO history_flags SELECT {unusedFlag}, id, {digit} FROM history_accounts a WHERE id = {account} AND (SELECT coalesce(sum(weight), 0) FROM history_flags f WHERE f.account_id = a.id) < 12"),
+            of(
+                    1,
+                    "UPDATE history_accounts AS a SET balance = balance / 2 WHERE group_id = {group} AND balance = (SELECT max(balance) FROM history_accounts b WHERE b.group_id = a.group_id) RETURNING id"),
+            of(
+                    1,
+                    "UPDATE history_accounts SET balance = balance + {amount} WHERE balance = (SELECT min(balance) FROM history_accounts) RETURNING id"),
+            of(
+                    2,
+                    "UPDATE history_accounts SET balance = (SELECT coalesce(sum(f.weight * b.balance), 7) % 500 FROM history_flags f JOIN history_accounts b ON b.id = f.account_id WHERE b.group_id = {group}) WHERE id = {account} RETURNING balance"),
+            of(
+                    1,
+                    "DELETE FROM history_flags WHERE id = {flag} AND (SELECT count(*) + coalesce(max(a.balance), 0) FROM history_flags f JOIN history_accounts a ON a.id = f.account_id WHERE a.group_id = {group}) % 2 = 0"),
+            of(
+                    1,
+                    "UPDATE history_accounts AS a SET note = {note} WHERE id = {account} AND EXISTS (SELECT 1 FROM history_totals t WHERE t.group_id = a.group_id AND t.total % 2 = 0)"),
+            of(
+                    1,
+                    "INSERT INTO history_audit SELECT {account}, sum(balance) FROM history_flagged WHERE account_id = {account} HAVING count(*) > 0 RETURNING amount"),
+            of(
+                    3,
+                    "INSERT INTO history_jobs (id, priority) SELECT coalesce(max(id), 0) + 1, {digit} FROM history_jobs RETURNING id"),
+            of(
+                    3,
+                    "UPDATE history_jobs SET owner = {account} WHERE id = (SELECT id FROM history_jobs WHERE owner IS NULL ORDER BY priority, id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id"),
+            of(
+                    1,
+                    "UPDATE history_jobs SET owner = {account} WHERE id = (SELECT min(id) FROM history_jobs WHERE owner IS NULL) RETURNING id"),
+            of(
+                    2,
+                    "DELETE FROM history_jobs WHERE id IN (SELECT id FROM history_jobs WHERE owner IS NOT NULL ORDER BY id LIMIT 3) RETURNING id, owner"));
+
+    /** Writes to the table whose constraints change. They name only the columns that it always has. */
+    static final List<StatementShape> DOCK_WRITES = List.of(
+            of(4, "UPDATE history_docks SET quantity = {amount} WHERE id = {dock}"),
+            of(4, "UPDATE history_docks SET carrier = {code} WHERE id = {dock}"),
+            of(1, "UPDATE history_docks SET carrier = NULL WHERE id = {dock} AND quantity % 2 = 0"),
+            of(
+                    2,
+                    "INSERT INTO history_docks (id, quantity, carrier) SELECT n, 1, n + 1000 FROM history_numbers WHERE n = {dock} ON CONFLICT (id) DO NOTHING"),
+            of(1, "DELETE FROM history_docks WHERE id = {dock} RETURNING quantity, carrier"));
+
+    /** Writes that fail with 42703 while their column is dropped or renamed. */
+    static final List<StatementShape> ALTERED_COLUMN_WRITES = List.of(
+            of(2, "UPDATE history_docks SET extra = extra + {digit} WHERE id = {dock} RETURNING extra"),
+            of(1, "UPDATE history_docks SET remark = {note} WHERE id = {dock}"),
+            of(1, "UPDATE history_docks SET gate = gate + 1 WHERE id = {dock} RETURNING gate"),
+            of(1, "UPDATE history_docks SET door = door + 1 WHERE id = {dock} RETURNING door"));
+
+    static final List<StatementShape> ALTERED_COLUMN_READS = List.of(
+            of(2, "SELECT id, extra FROM history_docks"),
+            of(1, "SELECT id, remark FROM history_docks WHERE remark IS NOT NULL"),
+            of(1, "SELECT sum(gate) FROM history_docks"),
+            of(1, "SELECT sum(door) FROM history_docks"));
+
+    static final List<StatementShape> TRUNCATES = List.of(
+            of(1, "TRUNCATE history_imports"), of(1, "TRUNCATE history_docks"), of(1, "TRUNCATE history_audit"));
+
+    static final List<StatementShape> TRUNCATE_SWEEPS = List.of(of(1, "TRUNCATE history_bulk"));
+
+    /** Each returns ids of {@code history_accounts}. */
+    static final List<StatementShape> LOCKING_READS = List.of(
+            of(3, "SELECT id FROM history_accounts WHERE id = {account} FOR UPDATE"),
+            of(1, "SELECT id FROM history_accounts WHERE group_id = {group} ORDER BY id LIMIT 2 FOR UPDATE"));
+
     static final List<StatementShape> SWEEPS = List.of(
             of(3, "DELETE FROM history_bulk WHERE age < {cutoff}"),
             of(
@@ -173,6 +250,11 @@ final class StatementShapes {
             of(15, "SELECT * FROM history_bulk_totals WHERE account_id = {account}"),
             of(10, "SELECT account_id, age, length(payload) FROM history_bulk WHERE id = {bulk}"),
             of(5, "SELECT count(*), sum(age) FROM history_bulk WHERE account_id = {account}"),
+            of(5, "SELECT id, quantity, carrier FROM history_docks"),
+            of(5, "SELECT count(*), count(carrier) FROM history_docks WHERE carrier IS NULL OR quantity >= 480"),
+            of(3, "SELECT id, owner FROM history_jobs"),
+            of(3, "SELECT * FROM history_import_totals"),
+            of(2, "SELECT count(*), sum(amount) FROM history_imports"),
             of(1, "SELECT count(*), sum(age) FROM history_bulk"));
 
     private StatementShapes() {}

@@ -23,6 +23,7 @@ class HistoryCheckerTest {
     private static final Sql INSERT = Sql.of("INSERT INTO history_accounts (id, group_id, balance) VALUES (1, 1, 100)");
     private static final Sql READ = Sql.of("SELECT balance FROM history_accounts WHERE id = 1");
     private static final Sql READ_VIEW = Sql.of("SELECT total FROM history_totals");
+    private static final StatementResult ONE_ROW = StatementResult.ofRowCount(1);
 
     @Test
     void acceptsSerialHistoryAddedOutOfOrder() throws SQLException {
@@ -117,6 +118,82 @@ class HistoryCheckerTest {
         assertThat(findViolations(commit, commit)).containsExactly("duplicate_timestamp");
     }
 
+    @Test
+    void detectsWriteSkew() throws SQLException {
+        Sql insertSecond = Sql.of("INSERT INTO history_accounts (id, group_id, balance) VALUES (2, 1, 5)");
+        HistoryEvent first = createTransaction(20, 10, List.of(READ_VIEW, ADD_TEN), createRow(100), createRow(110));
+        assertThat(findViolations(
+                        first, createTransaction(21, 10, List.of(READ_VIEW, insertSecond), createRow(110), ONE_ROW)))
+                .isEmpty();
+        assertThat(findViolations(
+                        first, createTransaction(21, 10, List.of(READ_VIEW, insertSecond), createRow(100), ONE_ROW)))
+                .containsExactly("write_result");
+    }
+
+    @Test
+    void detectsOverlappingLocksOfOneRow() throws SQLException {
+        List<Sql> lock = List.of(Sql.of("SELECT id FROM history_accounts WHERE id = 1 FOR UPDATE"));
+        HistoryEvent first = createTransaction(20, 10, lock, createRow(1));
+        assertThat(findViolations(first, createTransaction(30, 20, lock, createRow(1))))
+                .isEmpty();
+        assertThat(findViolations(first, createTransaction(30, 19, lock, createRow(1))))
+                .containsExactly("lock_conflict");
+    }
+
+    @Test
+    void validatesErrorThatSavepointRolledBack() throws SQLException {
+        HistoryEvent recovered = createTransaction(
+                30, 10, List.of(Statements.markRecoverable(SUBTRACT_105)), Statements.createErrorResult("23514"));
+        assertThat(findViolations(recovered)).isEmpty();
+        assertThat(findViolations(createCommit(20, ADD_TEN, createRow(110)), recovered))
+                .containsExactly("write_result");
+    }
+
+    @Test
+    void detectsAbortedTransactionThatReadTwoSnapshots() throws SQLException {
+        HistoryEvent increment = createCommit(20, ADD_TEN, createRow(110));
+        assertThat(findViolations(increment, createAbort(110, 110))).isEmpty();
+        assertThat(findViolations(increment, createAbort(100, 110))).containsExactly("snapshot_result");
+    }
+
+    @Test
+    void replaysAlterTableAtItsTimestamp() throws SQLException {
+        HistoryEvent addColumn = createCommit(
+                20,
+                Sql.of("ALTER TABLE history_accounts ADD COLUMN extra bigint DEFAULT 7"),
+                StatementResult.ofRowCount(0));
+        Sql readColumn = Sql.of("SELECT extra FROM history_accounts");
+        Response missingColumn = new Response.UntimedFailure("42703", 40);
+        assertThat(findViolations(addColumn, createEvent(19, readColumn, missingColumn), createRead(20, readColumn, 7)))
+                .isEmpty();
+        assertThat(findViolations(addColumn, createEvent(20, readColumn, missingColumn)))
+                .containsExactly("spurious_error");
+    }
+
+    @Test
+    void detectsConstraintThatExistingRowsViolate() throws SQLException {
+        Sql addConstraint = Sql.of("ALTER TABLE history_accounts ADD CONSTRAINT small CHECK (balance < 100)");
+        assertThat(findViolations(createCommit(20, addConstraint, StatementResult.ofRowCount(0))))
+                .containsExactly("missing_error");
+    }
+
+    private static HistoryEvent createTransaction(
+            long timestamp, long snapshotTimestamp, List<Sql> statements, StatementResult... results) {
+        return new HistoryEvent(
+                "id", timestamp, 0, timestamp, statements, new Response.Commit(List.of(results), snapshotTimestamp));
+    }
+
+    /** Returns a transaction that was open from 15 to 25, and read the table and then the view. */
+    private static HistoryEvent createAbort(long balance, long total) {
+        return new HistoryEvent(
+                "id",
+                15,
+                15,
+                15,
+                List.of(READ, READ_VIEW),
+                new Response.UntimedRead(List.of(createRow(balance), createRow(total)), 25));
+    }
+
     private static Set<String> findViolations(HistoryEvent... events) throws SQLException {
         Violations violations = new Violations();
         try (HistoryChecker checker = new HistoryChecker(violations)) {
@@ -128,7 +205,7 @@ class HistoryCheckerTest {
     }
 
     private static HistoryEvent createCommit(long timestamp, Sql statement, StatementResult result) {
-        return createEvent(timestamp, statement, new Response.Commit(List.of(result)));
+        return createEvent(timestamp, statement, new Response.Commit(List.of(result), 0));
     }
 
     private static HistoryEvent createRead(long timestamp, Sql query, long value) {

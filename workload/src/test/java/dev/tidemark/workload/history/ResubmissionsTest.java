@@ -41,6 +41,20 @@ class ResubmissionsTest {
         assertThat(isValidDuplicate(createFailure("55000", 0), false)).isFalse();
     }
 
+    @Test
+    void acceptsLostResultsOnlyAfterRaceOfOpenTransactions() {
+        Operation interactive = Operation.of(
+                Operation.Kind.INTERACTIVE_COMMIT, Transaction.Type.DEPENDENT, WRITE_THEN_READ.getStatements());
+        Reply reply = createFailure(Resubmissions.RESULTS_NOT_RETAINED, 0);
+        assertThat(Resubmissions.isValidError(interactive, reply, COMMIT_TIMESTAMP))
+                .isTrue();
+        assertThat(Resubmissions.isValidError(interactive, reply, Long.MIN_VALUE))
+                .isFalse();
+        assertThat(Resubmissions.isValidError(interactive, reply, Long.MAX_VALUE))
+                .isFalse();
+        assertThat(isValidDuplicate(reply, false)).isFalse();
+    }
+
     private static boolean isValidDuplicate(Reply other, boolean isLater) {
         return Resubmissions.isValidDuplicate(WRITE_THEN_READ, createSuccess(COMMIT_TIMESTAMP, 3, 0), other, isLater);
     }

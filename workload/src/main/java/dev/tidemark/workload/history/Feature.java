@@ -1,0 +1,30 @@
+package dev.tidemark.workload.history;
+
+/** The optional parts of the history workload. Leaving some out narrows a violation down. */
+enum Feature {
+    COPY,
+    TRUNCATE,
+    /** In split pipelines, blind writes can be followed by a write that is large enough to be staged. */
+    STAGED_AFTER_BLIND,
+    /** Columns and constraints of {@code history_docks} change while sessions write to it. */
+    ALTER_TABLE,
+    SUBSCRIBE,
+    /** DDL is resubmitted like any other write. */
+    RESUBMITTED_DDL,
+    /** Resolved requests are looked up and resubmitted again later, also after the outcome retention. */
+    LATE_RESUBMISSION,
+    /** Committed request ids are sent with other statements or other parameters. */
+    REUSED_ID,
+    /** Committed requests are sent by a second user, which the run creates. It has no password. */
+    OTHER_USER,
+    /** Most request ids are timed, and are set with transaction scope. */
+    TIMED_ID,
+    /** One look-up resolves all transactions of a pipeline. */
+    PIPELINE_LOOK_UP,
+    /** BEGIN ... COMMIT with read-dependent writes and savepoints, in atomic mode. */
+    INTERACTIVE,
+    /** Atomic pipelines with a Flush after each statement. Their connections use neither TLS nor a password. */
+    FLUSH,
+    /** Explicit transactions start with SELECT ... FOR UPDATE. */
+    FOR_UPDATE
+}
