@@ -19,7 +19,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +112,40 @@ class WorkloadCommandTest {
                         "--benchmarks=update_zipf,blind_pipeline,ingest",
                         "--clients=jdbc_literal,pgbench_prepared"))
                 .isZero();
+    }
+
+    @Test
+    void generatorsShareTheLoadAndReportEachOthersViolations() throws Exception {
+        assertThat(initFreight()).isZero();
+        List<FreightReport> reports = runGenerators("correct", "--sweeps=1");
+        assertThat(reports).allSatisfy(report -> {
+            assertThat(report.violations()).isEmpty();
+            assertThat(report.sweeps()).hasSize(1);
+            assertThat(report.getLatency("steady", "correction").count())
+                    .isPositive()
+                    .isEqualTo(reports.getFirst()
+                            .getLatency("steady", "correction")
+                            .count());
+        });
+
+        plantTrigger(
+                "skip_second_generator",
+                "UPDATE ON shipments",
+                "IF OLD.truck_id % 3 = 1 THEN NEW.version = OLD.version; END IF; RETURN NEW");
+        assertThat(runGenerators("faulty", "--sweeps=0"))
+                .allSatisfy(report -> assertThat(report.violationCounts()).containsKey("final_version"));
+    }
+
+    private static List<FreightReport> runGenerators(String runName, String sweepOption) throws Exception {
+        List<Future<FreightReport>> futures = new ArrayList<>();
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (int index = 0; index < 3; index++) {
+                String indexOption = "--generator-index=" + index;
+                futures.add(executor.submit(
+                        () -> runFreight("--generators=3", indexOption, "--run-name=" + runName, sweepOption)));
+            }
+        }
+        return futures.stream().map(Future::resultNow).toList();
     }
 
     @Test

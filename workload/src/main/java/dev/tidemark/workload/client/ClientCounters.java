@@ -22,12 +22,17 @@ public final class ClientCounters {
      * @param reconnects connections replaced after a failure
      */
     public record Snapshot(
-            long retries,
-            long refusals,
-            long abandoned,
-            long unknownOutcomes,
-            long unknownCommitted,
-            long reconnects) {}
+            long retries, long refusals, long abandoned, long unknownOutcomes, long unknownCommitted, long reconnects) {
+        public Snapshot add(Snapshot other) {
+            return new Snapshot(
+                    retries + other.retries,
+                    refusals + other.refusals,
+                    abandoned + other.abandoned,
+                    unknownOutcomes + other.unknownOutcomes,
+                    unknownCommitted + other.unknownCommitted,
+                    reconnects + other.reconnects);
+        }
+    }
 
     /** Returns the current counts. */
     public Snapshot takeSnapshot() {

@@ -3,10 +3,10 @@ package dev.tidemark.workload.freight;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.client.StatementResult;
-import dev.tidemark.workload.load.ZipfKeys;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /** Corrections of Zipf-distributed shipments: 80% by key, 10% by index, 5% with a subquery, 5% INSERT ... SELECT. */
@@ -23,18 +23,18 @@ final class Corrections implements RequestSource {
     private final FreightState state;
     private final Dataset dataset;
     private final RandomGenerator random;
-    private final ZipfKeys keys;
+    private final IntSupplier keys;
 
     Corrections(FreightState state, RandomGenerator random) {
         this.state = state;
         this.dataset = state.dataset();
         this.random = random;
-        this.keys = new ZipfKeys(random, dataset.shipmentCount());
+        this.keys = state.share().createKeys(dataset, random);
     }
 
     @Override
     public Request createRequest() {
-        int id = keys.drawKey();
+        int id = keys.getAsInt();
         int percentile = random.nextInt(100);
         if (percentile < 80) {
             return new Request(RequestKind.UPDATE_BY_KEY, client -> setDock(client, id));

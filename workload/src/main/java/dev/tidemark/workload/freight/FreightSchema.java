@@ -19,6 +19,7 @@ final class FreightSchema {
     static final List<String> TABLES = List.of(
             "CREATE TABLE freight_dataset (shipment_count bigint NOT NULL, event_count bigint NOT NULL,"
                     + " hold_count bigint NOT NULL, seed bigint NOT NULL, has_views boolean NOT NULL)",
+            GeneratorGroup.CREATE_TABLE,
             "CREATE TABLE shipments (id bigint PRIMARY KEY, truck_id bigint NOT NULL, depot_id int NOT NULL, dock int,"
                     + " status text NOT NULL, destination text NOT NULL, eta timestamptz, version bigint NOT NULL)",
             "CREATE TABLE shipment_events (id bigint PRIMARY KEY, shipment_id bigint NOT NULL, depot_id int NOT NULL,"
@@ -56,6 +57,7 @@ final class FreightSchema {
         COUNT_VIEWS.forEach(view -> statements.addAll(view.getDropStatements(dialect)));
         statements.add("DROP " + CountView.getObjectType(dialect) + " IF EXISTS held_shipments");
         DATA_TABLES.forEach(table -> statements.add("DROP TABLE IF EXISTS " + table));
+        statements.add("DROP TABLE IF EXISTS freight_messages");
         statements.add("DROP TABLE IF EXISTS freight_dataset");
         return statements;
     }

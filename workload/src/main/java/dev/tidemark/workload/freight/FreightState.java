@@ -12,20 +12,22 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all sessions of a run share. */
-record FreightState(Dataset dataset, VersionLedger versions, TableLedger tables, Violations violations) {
+record FreightState(
+        Dataset dataset, GeneratorShare share, VersionLedger versions, TableLedger tables, Violations violations) {
     private static final Sql CHANGED_VERSIONS = Sql.of("SELECT id, version FROM shipments WHERE version <> 0");
     private static final String JOIN_VIEW = "held_shipments";
     private static final long MAX_SAMPLED_ID = 200_000;
 
     /** Initializes the ledgers from the tables, so that a run can follow earlier runs without a new load. */
-    static FreightState readInitialState(RetryingClient client, Dataset dataset, Violations violations)
-            throws SQLException {
+    static FreightState readInitialState(
+            RetryingClient client, Dataset dataset, GeneratorShare share, Violations violations) throws SQLException {
         VersionLedger versions = new VersionLedger(dataset.shipmentCount(), violations);
         client.streamRows(CHANGED_VERSIONS, row -> versions.setInitialVersion(row.getInt(1), row.getInt(2)));
         return new FreightState(
                 dataset,
+                share,
                 versions,
-                new TableLedger(dataset, TableLedger.Totals.readTotals(client, dataset)),
+                new TableLedger(dataset, share, TableLedger.Totals.readTotals(client, dataset)),
                 violations);
     }
 
@@ -44,16 +46,20 @@ record FreightState(Dataset dataset, VersionLedger versions, TableLedger tables,
     }
 
     /** Compares the tables with the ledgers and the views with their queries, after all writes have ended. */
-    void checkFinalState(RetryingClient client) throws SQLException {
+    void checkFinalState(RetryingClient client, List<TableLedger.Changes> changes) throws SQLException {
         int[] storedVersions = new int[dataset.shipmentCount() + 1];
         client.streamRows(CHANGED_VERSIONS, row -> storedVersions[row.getInt(1)] = row.getInt(2));
-        versions.checkFinalVersions(storedVersions);
+        versions.checkFinalVersions(storedVersions, id -> share.ownsShipment(dataset, id));
+        tables.checkOrders(tables.readOrders(client), violations);
+        if (!share.isFirst()) {
+            return;
+        }
         violations.checkEquals(
                 "shipment_count",
                 "rows of shipments",
                 dataset.shipmentCount(),
                 client.read(Sql.of("SELECT count(*) FROM shipments")).getLong(0));
-        tables.checkTables(client, violations);
+        tables.checkTotals(client, changes, violations);
         if (dataset.hasViews()) {
             for (CountView view : FreightSchema.COUNT_VIEWS) {
                 checkView(client, view.name(), "SELECT * FROM " + view.name(), view.getQuery());

@@ -33,7 +33,7 @@ final class Ingest implements RequestSource {
     static Request createExpiry(FreightState state) {
         return new Request(RequestKind.EXPIRY, client -> {
             TableLedger tables = state.tables();
-            long cutoffId = tables.lastEventId.get() - state.dataset().eventCount();
+            long cutoffId = tables.eventIds.getLastId() - state.dataset().eventCount();
             Sql delete = Sql.of(
                     "DELETE FROM shipment_events WHERE recorded_at <= ?",
                     state.dataset().getEventTime(cutoffId));
@@ -52,6 +52,7 @@ final class Ingest implements RequestSource {
         int upsertCount = batchSize / 10;
         int holdCount = batchSize / 100;
         int[] upsertIds = random.ints(1, dataset.shipmentCount() + 1)
+                .filter(id -> state.share().ownsShipment(dataset, id))
                 .distinct()
                 .limit(upsertCount)
                 .sorted()
@@ -67,13 +68,13 @@ final class Ingest implements RequestSource {
         for (int index = upsertCount; index < upsertCount + holdCount; index++) {
             shipmentIds[index] = dataset.getShipmentId(Dataset.HoldClass.INGESTED, shipmentIds[index]);
             insertParameters.addAll(List.of(
-                    state.tables().lastHoldId.incrementAndGet(),
+                    state.tables().holdIds.allocateIds(1)[0],
                     shipmentIds[index],
                     Dataset.drawElement(Dataset.HOLD_REASONS, random)));
         }
-        long eventId = state.tables().lastEventId.getAndAdd(batchSize);
-        for (long shipmentId : shipmentIds) {
-            insertParameters.addAll(dataset.createEvent(++eventId, shipmentId, random));
+        long[] eventIds = state.tables().eventIds.allocateIds(batchSize);
+        for (int index = 0; index < batchSize; index++) {
+            insertParameters.addAll(dataset.createEvent(eventIds[index], shipmentIds[index], random));
         }
         client.write(new Sql(insertText, insertParameters));
         state.tables().eventCount.add(batchSize);

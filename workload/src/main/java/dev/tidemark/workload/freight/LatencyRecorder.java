@@ -3,13 +3,20 @@ package dev.tidemark.workload.freight;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.workload.load.LatencySummary;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -26,6 +33,7 @@ final class LatencyRecorder {
     private final Map<Phase, Map<RequestKind, Histogram>> totals = new EnumMap<>(Phase.class);
     private final Map<RequestKind, Recorder> intervals = new EnumMap<>(RequestKind.class);
     private final Histogram wakeUpDelays = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
+    private volatile Consumer<Phase> phaseListener = _ -> {};
 
     LatencyRecorder() {
         for (RequestKind kind : RequestKind.values()) {
@@ -37,8 +45,45 @@ final class LatencyRecorder {
         }
     }
 
+    /** Sets the function that {@link #startPhase} calls. */
+    void setPhaseListener(Consumer<Phase> listener) {
+        phaseListener = listener;
+    }
+
     void startPhase(Phase phase, long nowNanos) {
         phaseStarts.put(nowNanos, phase);
+        phaseListener.accept(phase);
+    }
+
+    /** Returns the compressed histograms of all phases and kinds, in a fixed order. */
+    List<byte[]> encodeTotals() {
+        List<byte[]> encoded = new ArrayList<>();
+        for (Histogram histogram : listTotals()) {
+            ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+            int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+            encoded.add(Arrays.copyOf(buffer.array(), length));
+        }
+        return encoded;
+    }
+
+    /** Adds the result of another recorder's {@link #encodeTotals}. */
+    void addTotals(List<byte[]> encoded) throws IOException {
+        List<Histogram> histograms = listTotals();
+        for (int index = 0; index < histograms.size(); index++) {
+            try {
+                histograms
+                        .get(index)
+                        .add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded.get(index)), 0));
+            } catch (DataFormatException e) {
+                throw new IOException("another generator sent an invalid histogram", e);
+            }
+        }
+    }
+
+    private List<Histogram> listTotals() {
+        return totals.values().stream()
+                .flatMap(kinds -> kinds.values().stream())
+                .toList();
     }
 
     Phase getPhase(long nanos) {

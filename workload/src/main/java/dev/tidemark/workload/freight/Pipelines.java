@@ -4,11 +4,11 @@ import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.client.WriteResult;
-import dev.tidemark.workload.load.ZipfKeys;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -19,28 +19,26 @@ final class Pipelines implements RequestSource {
     private final FreightState state;
     private final RandomGenerator random;
     private final RequestKind kind;
-    private final ZipfKeys keys;
+    private final IntSupplier keys;
 
     Pipelines(FreightState state, RandomGenerator random, RequestKind kind) {
         this.state = state;
         this.random = random;
         this.kind = kind;
-        this.keys = new ZipfKeys(random, state.dataset().shipmentCount());
+        this.keys = state.share().createKeys(state.dataset(), random);
     }
 
     @Override
     public Request createRequest() {
         Pipeline pipeline = Pipeline.drawPipeline(kind, random);
         // Ascending keys keep concurrent batches from deadlocking on a server that locks rows.
-        int[] shipmentIds = IntStream.generate(keys::drawKey)
-                .limit(pipeline.length())
-                .sorted()
-                .toArray();
+        int[] shipmentIds =
+                IntStream.generate(keys).limit(pipeline.length()).sorted().toArray();
         return new Request(kind, client -> sendPipeline(client, pipeline, shipmentIds));
     }
 
     private void sendPipeline(RetryingClient client, Pipeline pipeline, int[] shipmentIds) throws SQLException {
-        long firstOrderId = state.tables().allocateOrderIds(pipeline.length());
+        long[] orderIds = state.tables().orderIds.allocateIds(pipeline.length());
         boolean duplicateKey = random.nextBoolean();
         List<Sql> statements = new ArrayList<>();
         for (int index = 0; index < pipeline.length(); index++) {
@@ -49,9 +47,9 @@ final class Pipelines implements RequestSource {
                 statements.add(
                         duplicateKey
                                 ? Sql.of(INSERT_ORDER, Pipeline.EXISTING_ORDER_ID, shipmentId, 1)
-                                : Sql.of(INSERT_ORDER, firstOrderId + index, shipmentId, null));
+                                : Sql.of(INSERT_ORDER, orderIds[index], shipmentId, null));
             } else if (pipeline.isBlind(index)) {
-                statements.add(Sql.of(INSERT_ORDER, firstOrderId + index, shipmentId, Dataset.drawDepotId(random)));
+                statements.add(Sql.of(INSERT_ORDER, orderIds[index], shipmentId, Dataset.drawDepotId(random)));
             } else {
                 statements.add(Sql.of(Corrections.SET_DOCK, Dataset.drawDock(random), shipmentId));
                 state.versions().beginWrite(shipmentIds[index]);
@@ -62,7 +60,7 @@ final class Pipelines implements RequestSource {
             if (!pipeline.isBlind(index)) {
                 state.versions().endWrite(index < committedCount, shipmentIds[index]);
             } else if (index < committedCount) {
-                state.tables().recordCommittedOrder(firstOrderId + index);
+                state.tables().recordCommittedOrder(orderIds[index]);
             }
         }
     }

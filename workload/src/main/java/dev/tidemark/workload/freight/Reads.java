@@ -3,9 +3,9 @@ package dev.tidemark.workload.freight;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.client.StatementResult;
-import dev.tidemark.workload.load.ZipfKeys;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -13,17 +13,17 @@ import org.jspecify.annotations.Nullable;
 final class Reads implements RequestSource {
     private final FreightState state;
     private final RandomGenerator random;
-    private final ZipfKeys keys;
+    private final IntSupplier keys;
 
     Reads(FreightState state, RandomGenerator random) {
         this.state = state;
         this.random = random;
-        this.keys = new ZipfKeys(random, state.dataset().shipmentCount());
+        this.keys = state.share().createKeys(state.dataset(), random);
     }
 
     @Override
     public Request createRequest() {
-        int id = keys.drawKey();
+        int id = keys.getAsInt();
         if (!state.dataset().hasViews() || random.nextInt(100) < 80) {
             return new Request(RequestKind.READ_BY_KEY, client -> readShipment(client, id));
         }

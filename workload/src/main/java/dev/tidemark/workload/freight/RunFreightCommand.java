@@ -3,6 +3,7 @@ package dev.tidemark.workload.freight;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.Dialect;
+import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.load.ArrivalSchedule;
 import dev.tidemark.workload.load.CarrierLimit;
@@ -18,6 +19,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
@@ -59,33 +62,40 @@ public final class RunFreightCommand implements Callable<Integer> {
         Duration socketTimeout = database.getDialect() == Dialect.TIDEMARK
                 ? Duration.ofSeconds(options.socketTimeoutSeconds)
                 : Database.BULK_TIMEOUT;
+        GeneratorShare share = options.getShare();
         try (RetryingClient client = database.openBulkClient();
+                GeneratorGroup generators = new GeneratorGroup(database, share, options.runName);
                 ClientPool pool = new ClientPool(database, socketTimeout)) {
             Dataset dataset = FreightSchema.readDataset(client);
             System.err.println("Reading the initial state and connecting");
             HoldSweep sweep = new HoldSweep(database, client, dataset, violations);
-            if (options.sweepCount > 0) {
+            boolean runsSweeps = options.sweepCount > 0 && share.isFirst();
+            if (runsSweeps) {
                 sweep.prepareHolds();
             }
-            FreightState state = FreightState.readInitialState(client, dataset, violations);
+            FreightState state = FreightState.readInitialState(client, dataset, share, violations);
             List<SessionGroup> groups = openSessionGroups(pool, state);
             RetryingClient expiryClient = pool.openClients(1, false).getFirst();
-            List<RetryingClient> holdWriters =
-                    pool.openClients(options.sweepCount > 0 ? options.getHoldWriterCount() : 0, false);
+            List<RetryingClient> holdWriters = pool.openClients(runsSweeps ? options.getHoldWriterCount() : 0, false);
+            generators.exchangeValues("start", true, Boolean.class);
             List<FreightReport.SweepResult> sweeps = new ArrayList<>();
-            SplittableRandom seeds = new SplittableRandom(common.seed);
+            SplittableRandom seeds = new SplittableRandom(common.seed + ((long) share.index() << Integer.SIZE));
             OpenLoop load = new OpenLoop(recorder, violations);
             long unsentCount;
             double generatorCores;
-            try (CarrierLimit _ =
-                            CarrierLimit.ofRequestRate(options.getCorrectionRate() * (1 + options.readsPerCorrection)
-                                    + options.getIngestRate() / 10);
+            double requestRate =
+                    options.getCorrectionRate() * (1 + options.readsPerCorrection) + options.getIngestRate() / 10;
+            try (CarrierLimit _ = CarrierLimit.ofRequestRate(requestRate / share.count());
+                    ExecutorService announcer = Executors.newSingleThreadExecutor();
                     ProgressReporter progress = new ProgressReporter(
                             recorder, database.getCounters(), violations, options.latencyCsvFile)) {
                 progress.startReporting();
+                if (share.isFirst()) {
+                    recorder.setPhaseListener(phase -> announcer.execute(() -> announcePhase(generators, phase)));
+                }
                 try {
                     groups.forEach(group -> startSessions(load, group, seeds));
-                    if (options.getIngestRate() > 0) {
+                    if (options.getIngestRate() > 0 && share.isFirst()) {
                         load.startSession(
                                 expiryClient,
                                 ArrivalSchedule.createPeriodic(System.nanoTime(), EXPIRIES_PER_SECOND),
@@ -93,8 +103,11 @@ public final class RunFreightCommand implements Callable<Integer> {
                                 seeds.split());
                     }
                     generatorCores = runSteadyPhase();
-                    for (int index = 0; index < options.sweepCount; index++) {
+                    for (int index = 0; runsSweeps && index < options.sweepCount; index++) {
                         sweeps.add(sweep.runSweep(holdWriters, options, recorder, seeds));
+                    }
+                    if (!share.isFirst()) {
+                        followSweeps(generators);
                     }
                 } finally {
                     recorder.startPhase(Phase.DRAIN, System.nanoTime());
@@ -102,12 +115,11 @@ public final class RunFreightCommand implements Callable<Integer> {
                 }
             }
             System.err.println("Verifying the final state");
-            state.checkFinalState(client);
-            return new FreightReport(
-                    database.getDialect(),
-                    dataset,
-                    options.getSessionCount(),
-                    recorder.summarizePhases(),
+            state.checkFinalState(
+                    client, generators.exchangeValues("end", state.tables().getChanges(), TableLedger.Changes.class));
+            GeneratorResult own = new GeneratorResult(
+                    share.index(),
+                    recorder.encodeTotals(),
                     sweeps,
                     database.getCounters().takeSnapshot(),
                     unsentCount,
@@ -115,29 +127,54 @@ public final class RunFreightCommand implements Callable<Integer> {
                     generatorCores,
                     violations.getCounts(),
                     violations.getMessages());
+            return own.createReport(
+                    generators.exchangeValues("result", own, GeneratorResult.class),
+                    recorder,
+                    database.getDialect(),
+                    dataset,
+                    options.getSessionCount());
         }
     }
 
+    private void announcePhase(GeneratorGroup generators, Phase phase) {
+        try {
+            generators.announcePhase(phase);
+        } catch (SQLException e) {
+            violations.report("unexpected_error", "announcing %s: %s", phase, ErrorClass.describeError(e));
+        }
+    }
+
+    /** Every generator times its own steady phase. */
+    private void followSweeps(GeneratorGroup generators) throws SQLException {
+        generators.followPhases(phase -> {
+            if (phase != Phase.STEADY) {
+                recorder.startPhase(phase, System.nanoTime());
+            }
+        });
+    }
+
     private List<SessionGroup> openSessionGroups(ClientPool pool, FreightState state) throws SQLException {
+        GeneratorShare share = state.share();
+        double fraction = share.estimateZipfFraction(state.dataset());
         List<SessionGroup> groups = new ArrayList<>();
         int pipelineSessionCount = options.getSessionCountPerPipelineKind();
         groups.add(new SessionGroup(
-                pool.openClients(options.getSessionCount() - 3 * pipelineSessionCount, false),
-                options.getCorrectionRate(),
+                pool.openClients(share.divideSessions(options.getSessionCount() - 3 * pipelineSessionCount), false),
+                fraction * options.getCorrectionRate(),
                 random -> new Corrections(state, random)));
         for (RequestKind kind : EnumSet.range(RequestKind.PIPELINE_BLIND, RequestKind.PIPELINE_ATOMIC)) {
             groups.add(new SessionGroup(
-                    pool.openClients(pipelineSessionCount, kind == RequestKind.PIPELINE_ATOMIC),
-                    options.getPipelineRate() / 3,
+                    pool.openClients(share.divideSessions(pipelineSessionCount), kind == RequestKind.PIPELINE_ATOMIC),
+                    fraction * options.getPipelineRate() / 3,
                     random -> new Pipelines(state, random, kind)));
         }
         groups.add(new SessionGroup(
-                pool.openClients(options.getReadSessionCount(), false),
-                options.getCorrectionRate() * options.readsPerCorrection,
+                pool.openClients(share.divideSessions(options.getReadSessionCount()), false),
+                fraction * options.getCorrectionRate() * options.readsPerCorrection,
                 random -> new Reads(state, random)));
         groups.add(new SessionGroup(
-                pool.openClients(options.getIngestSessionCount(), false),
-                options.getIngestRate() / options.ingestBatchSize,
+                pool.openClients(share.divideSessions(options.getIngestSessionCount()), false),
+                options.getIngestRate() / options.ingestBatchSize / share.count(),
                 random -> new Ingest(state, random, options.ingestBatchSize)));
         return groups;
     }

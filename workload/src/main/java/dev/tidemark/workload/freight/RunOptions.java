@@ -8,6 +8,9 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code workload run freight}, and the rates and session counts that follow from them. */
 final class RunOptions {
+    /** Each generator needs a truck, and the smallest dataset has 50. */
+    private static final int MAX_GENERATOR_COUNT = 32;
+
     @Option(
             names = "--scale",
             description = "Multiplies all rates; table sizes are those of init (default: ${DEFAULT-VALUE}).")
@@ -88,7 +91,25 @@ final class RunOptions {
     @Nullable
     Path latencyCsvFile;
 
+    @Option(
+            names = "--generators",
+            description = "Processes that share the rates and sessions (default: ${DEFAULT-VALUE}).")
+    int generatorCount = 1;
+
+    @Option(names = "--generator-index", description = "This process among them, from 0 (default: ${DEFAULT-VALUE}).")
+    int generatorIndex;
+
+    @Option(names = "--run-name", description = "With --generators: the same for all of them, and new for each run.")
+    String runName = "";
+
     void validateRanges() {
+        checkArgument(
+                generatorCount <= MAX_GENERATOR_COUNT && generatorIndex >= 0 && generatorIndex < generatorCount,
+                "--generator-index must be at least 0 and below --generators, which is at most %s, but they are %s and %s",
+                MAX_GENERATOR_COUNT,
+                generatorIndex,
+                generatorCount);
+        checkArgument(generatorCount == 1 || !runName.isEmpty(), "--generators needs --run-name");
         checkArgument(
                 scale > 0 && durationSeconds > 0 && holdIntervalMillis > 0 && socketTimeoutSeconds > 0,
                 "--scale, --duration, --hold-interval and --socket-timeout must be positive");
@@ -104,6 +125,10 @@ final class RunOptions {
                 ingestBatchSize >= 100 && ingestBatchSize <= 10_000 && ingestBatchSize % 100 == 0,
                 "--ingest-batch must be a multiple of 100 up to 10000, but is %s",
                 ingestBatchSize);
+    }
+
+    GeneratorShare getShare() {
+        return new GeneratorShare(generatorIndex, generatorCount);
     }
 
     int getSessionCount() {

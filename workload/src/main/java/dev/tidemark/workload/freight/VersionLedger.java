@@ -3,6 +3,7 @@ package dev.tidemark.workload.freight;
 import dev.tidemark.workload.load.Violations;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 
 /**
  * The bounds on each shipment's {@code version} that follow from what was sent and acknowledged. Every write to a
@@ -81,10 +82,10 @@ final class VersionLedger {
         }
     }
 
-    /** Compares every shipment with its stored version, after all writes have ended. */
-    void checkFinalVersions(int[] storedVersions) {
+    /** Compares each shipment that {@code isOwned} selects with its stored version, after all writes have ended. */
+    void checkFinalVersions(int[] storedVersions, IntPredicate isOwned) {
         for (int id = 1; id < acknowledged.length(); id++) {
-            if (storedVersions[id] != acknowledged.get(id)) {
+            if (storedVersions[id] != acknowledged.get(id) && isOwned.test(id)) {
                 violations.report(
                         "final_version",
                         "shipment %d: stored version %d, acknowledged writes %d",

@@ -35,7 +35,9 @@ class PipelineTest {
     void detectsLeakedAndLostStatements() {
         Violations violations = new Violations();
         TableLedger ledger = new TableLedger(
-                Dataset.createScaled(0.001, null, 1, true), new TableLedger.Totals(0, 0, 0, 0, 0, 0, 99));
+                Dataset.createScaled(0.001, null, 1, true),
+                new GeneratorShare(0, 1),
+                new TableLedger.Totals(0, 0, 0, 0, 0, 0, 99));
         ledger.recordCommittedOrder(100);
         ledger.recordCommittedOrder(101);
         ledger.checkOrders(BitSet.valueOf(new long[] {0b101}), violations);

@@ -20,7 +20,7 @@ class VersionLedgerTest {
         ledger.endWrite(true, 1);
         ledger.checkReturnedVersion(1, lowerBound, 8);
         ledger.endWrite(false, 2);
-        ledger.checkFinalVersions(new int[] {0, 9, 0});
+        ledger.checkFinalVersions(new int[] {0, 9, 0}, _ -> true);
         assertThat(violations.getCounts()).isEmpty();
     }
 
@@ -60,7 +60,7 @@ class VersionLedgerTest {
     void detectsWriteAppliedToAnotherRow() {
         ledger.beginWrite(1);
         ledger.endWrite(true, 1);
-        ledger.checkFinalVersions(new int[] {0, 0, 1});
+        ledger.checkFinalVersions(new int[] {0, 0, 1}, _ -> true);
         assertThat(violations.getCounts()).isEqualTo(Map.of("final_version", 2L));
     }
 }
