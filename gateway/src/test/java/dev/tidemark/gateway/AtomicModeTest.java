@@ -24,14 +24,7 @@ class AtomicModeTest extends GatewayFixture {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {
-                "UPDATE t SET v = 998|22012",
-                "SELEC|42601",
-                "BEGIN|25001",
-                "CREATE TABLE u (id int)|25001",
-                "COPY t FROM STDIN|0A000",
-                "SELECT * FROM t AS OF 5|0A000"
-            })
+            value = {"UPDATE t SET v = 998|22012", "SELEC|42601", "CREATE TABLE u (id int)|25001"})
     void writesNothingAfterError(String failing, String code) {
         assertThat(client.runPipeline(formatUpdate(1), formatInsert(2), failing, formatUpdate(3)))
                 .isEqualTo("C(UPDATE 1) C(INSERT 0 1) E(" + code + ") Z(I)");
@@ -39,11 +32,51 @@ class AtomicModeTest extends GatewayFixture {
     }
 
     @Test
-    void refusesFlushAfterWrite() {
-        assertThat(client.addStatements(formatUpdate(1)).addMessage('H').readUntil('E'))
-                .endsWith("E(0A000)");
-        assertThat(client.sync()).isEqualTo("Z(I)");
+    void answersWriteAtFlushAndCommitsAtSync() {
+        assertThat(client.addStatements(formatUpdate(1)).addMessage('H').readUntil('C'))
+                .endsWith("C(UPDATE 1)");
         assertThat(coordinator.commits).isEmpty();
+
+        assertThat(client.runPipeline(formatUpdate(2))).isEqualTo("C(UPDATE 1) Z(I)");
+        assertThat(coordinator.commits).containsExactly("[1, 2]");
+    }
+
+    @Test
+    void rollsBackFlushedWriteAfterError() {
+        client.addStatements(formatUpdate(1)).addMessage('H').readUntil('C');
+
+        assertThat(client.runPipeline(formatUpdate(2), "SELEC")).isEqualTo("C(UPDATE 1) E(42601) Z(I)");
+        assertThat(coordinator.commits).isEmpty();
+    }
+
+    @Test
+    void answersWritesInTransactionBlockAtEachSync() {
+        assertThat(client.runPipeline(formatUpdate(1), "BEGIN", formatUpdate(2), formatSelect(1)))
+                .isEqualTo("C(UPDATE 1) C(BEGIN) C(UPDATE 1) D(1) C(SELECT 1) Z(T)");
+        client.runPipeline("SAVEPOINT s", formatUpdate(3), "ROLLBACK TO s", formatUpdate(4));
+        assertThat(coordinator.commits).isEmpty();
+
+        assertThat(client.runPipeline("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        assertThat(coordinator.commits).containsExactly("[1, 2, 4]");
+    }
+
+    @Test
+    void evaluatesStatementsThatArriveWithCommitAtTheCommit() {
+        assertThat(client.runPipeline("BEGIN", formatUpdate(2), formatSelect(1), formatUpdate(3), "COMMIT"))
+                .isEqualTo("C(BEGIN) C(UPDATE 1) D(1) C(SELECT 1) C(UPDATE 1) C(COMMIT) Z(I)");
+
+        assertThat(coordinator.bufferCount).hasValue(0);
+        assertThat(coordinator.commits).containsExactly("[2, 1, 3]");
+    }
+
+    @Test
+    void entersAtomicModeInsideTransactionBlock() {
+        client = connect();
+
+        assertThat(client.runPipeline("BEGIN", "SET LOCAL tidemark.pipeline_mode = atomic", formatUpdate(1)))
+                .isEqualTo("C(BEGIN) C(SET) C(UPDATE 1) Z(T)");
+        assertThat(client.runPipeline("COMMIT", "BEGIN", formatUpdate(2)))
+                .isEqualTo("C(COMMIT) C(BEGIN) E(25001) Z(E)");
     }
 
     @Test

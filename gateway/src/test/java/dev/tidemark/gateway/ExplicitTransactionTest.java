@@ -18,7 +18,9 @@ class ExplicitTransactionTest extends GatewayFixture {
     void refusesReadDependentWriteAndFailsTransaction() {
         assertThat(client.runPipeline("BEGIN", formatInsert(1), formatUpdate(2)))
                 .isEqualTo("C(BEGIN) C(INSERT 0 1) E(25001) Z(E)");
-        assertThat(client.getDiagnosticFields('H').getLast()).contains("autocommit", "atomic mode");
+        assertThat(client.getDiagnosticFields('H').getLast())
+                .contains("atomic mode")
+                .doesNotContain("autocommit");
         assertThat(client.runQuery(formatSelect(1))).isEqualTo("E(25P02) Z(E)");
         assertThat(client.runQuery("COMMIT")).isEqualTo("C(ROLLBACK) Z(I)");
         assertThat(coordinator.roundCount).hasValue(0);

@@ -314,6 +314,9 @@ final class FakeCoordinator implements Coordinator {
         public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {}
 
         @Override
+        public void enableAtomicMode() {}
+
+        @Override
         public void endBufferedTransaction(TransactionId id) {
             Evaluated last = evaluated.removeLast();
             evaluated.add(new Evaluated(last.key(), last.result(), id));

@@ -62,15 +62,16 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         }
         if (!staged) {
             staged = true;
-            forEachUpdate(statements, host::stageUpdate);
+            forEachUpdate(removeDiscarded(statements), host::stageUpdate);
         }
     }
 
-    /** Cancels the staged updates of {@code removed}. */
-    void retractStatements(List<LiveStatement> removed) {
+    /** Cancels the staged updates of those of {@code candidates} that are not discarded yet. */
+    void retractStatements(List<LiveStatement> candidates) {
         if (!staged) {
             return;
         }
+        List<LiveStatement> removed = removeDiscarded(candidates);
         if (removed.stream().anyMatch(statement -> statement.getUpdates() == null)) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -98,6 +99,9 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         if (!staged) {
             countRow(update.row());
             memory.awaitCapacity();
+            return;
+        }
+        if (statement.isDiscarded()) {
             return;
         }
         host.stageUpdate(update);
@@ -131,6 +135,10 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         if (requestBudget.isExceeded()) {
             startStaging();
         }
+    }
+
+    private static List<LiveStatement> removeDiscarded(List<LiveStatement> statements) {
+        return statements.stream().filter(statement -> !statement.isDiscarded()).toList();
     }
 
     private static void forEachUpdate(List<LiveStatement> statements, Consumer<TableUpdate> consumer) {

@@ -8,8 +8,12 @@ import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.DataflowPlan;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.view.AggregateLayout;
+import dev.tidemark.sql.view.LinearPlan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,8 @@ public final class ExecutablePlan {
     private final Set<String> settingNames;
     private final int resultTypeHash;
     private final boolean inPlace;
+    private final boolean singleScanQuery;
+    private final boolean readsFewRows;
     private volatile @Nullable Bytes encoded;
     private volatile @Nullable PlanDigest digest;
 
@@ -36,6 +42,8 @@ public final class ExecutablePlan {
         settingNames = Plans.collectSettings(plan.source());
         resultTypeHash = hashTypes(listResultTypes(plan));
         inPlace = InPlacePlan.isInPlace(plan);
+        singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
+        readsFewRows = dataflow.isIndexed() || isTotal(plan.source());
     }
 
     public static ExecutablePlan compile(StatementPlan plan, Catalog catalog) {
@@ -75,6 +83,16 @@ public final class ExecutablePlan {
         return inPlace;
     }
 
+    /** Returns whether the statement is a query that only filters and projects one scan. */
+    public boolean isSingleScanQuery() {
+        return singleScanQuery;
+    }
+
+    /** Returns whether the workers will likely return few rows: the statement reads by equality, or only sums one scan. */
+    boolean readsFewRows() {
+        return readsFewRows;
+    }
+
     /** Returns false for a write without a RETURNING clause. */
     public boolean returnsRows() {
         return targetTable == null || !listResultTypes(plan).isEmpty();
@@ -110,6 +128,12 @@ public final class ExecutablePlan {
 
     List<TableDefinition.UniqueConstraint> getUniqueConstraints() {
         return targetTable == null ? List.of() : targetTable.uniqueConstraints();
+    }
+
+    private static boolean isTotal(Plan source) {
+        return LinearPlan.collapse(source).source() instanceof Plan.Aggregate aggregate
+                && LinearPlan.collapse(aggregate.input()).source() instanceof Plan.Scan
+                && AggregateLayout.of(aggregate).keys().isEmpty();
     }
 
     private static List<SqlType> listResultTypes(StatementPlan plan) {

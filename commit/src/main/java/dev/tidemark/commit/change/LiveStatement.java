@@ -1,6 +1,7 @@
 package dev.tidemark.commit.change;
 
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -44,6 +45,11 @@ public final class LiveStatement implements AutoCloseable {
     private @Nullable List<TableChanges> changes;
     private @Nullable Effect fixedEffect;
     private @Nullable SqlError fixedError;
+    private @Nullable ReceivedResult received;
+    /** The hashes of the result rows. Present only if the client receives them before the commit. */
+    private @Nullable ResultDigest rowDigest;
+    /** What the first evaluation read of system relations, which are not validated. */
+    private @Nullable Map<Row, List<Row>> systemRows;
 
     private LiveStatement(
             @Nullable ExecutablePlan plan,
@@ -81,6 +87,40 @@ public final class LiveStatement implements AutoCloseable {
         statement.hydrated = true;
         statement.fixedError = error;
         return statement;
+    }
+
+    /** Returns a ROLLBACK TO SAVEPOINT at {@code index}. It ends the visibility of the statements with that discard index. */
+    static LiveStatement createRollback(int index) {
+        LiveStatement statement = createFixed(new Effect(List.of(), new StatementOutput(0, List.of(), false, 0)));
+        statement.received = new ReceivedResult(null, null, index);
+        return statement;
+    }
+
+    /** Makes the evaluations from the next one on compute a digest, so that {@link #markReceived} includes the result. */
+    public void enableDigest() {
+        rowDigest = readsTables() ? ResultDigest.EMPTY : null;
+    }
+
+    /** Requires the current result of a write that succeeds at every later timestamp. */
+    public void markReceived() {
+        received = new ReceivedResult(getDigest(), null, null);
+    }
+
+    /** Requires {@code result} of the evaluations of a statement that is not hydrated yet, or that reads no table. */
+    public void setReceived(@Nullable ReceivedResult result) {
+        received = result;
+        if (result != null && result.digest() != null) {
+            enableDigest();
+        }
+    }
+
+    public @Nullable ReceivedResult getReceived() {
+        return received;
+    }
+
+    /** Returns whether the statement commits nothing, and is only validated. */
+    public boolean isDiscarded() {
+        return getDiscardIndex() != null;
     }
 
     public @Nullable ExecutablePlan getPlan() {
@@ -133,8 +173,11 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Returns the changes and the output of a statement whose change set is in memory. */
     public Effect getEffect() {
-        return fixedEffect != null
-                ? fixedEffect
+        if (fixedEffect != null) {
+            return fixedEffect;
+        }
+        return isDiscarded()
+                ? new Effect(getChanges(), createOutput(List.of()))
                 : new Effect(Objects.requireNonNull(changes), createOutput(rows.toList()));
     }
 
@@ -168,6 +211,38 @@ public final class LiveStatement implements AutoCloseable {
     /** Sets what the statement reads from. The overlay of the earlier statements is different in every pass. */
     void setSource(DataSource newSource) {
         source = newSource;
+    }
+
+    @Nullable
+    TableDefinition getTargetTable() {
+        return plan == null ? null : plan.getTargetTable();
+    }
+
+    @Nullable
+    Integer getDiscardIndex() {
+        return received == null ? null : received.discardIndex();
+    }
+
+    public boolean hasReceivedError() {
+        return received != null && received.error() != null;
+    }
+
+    /** Keeps the statement only to validate its current result, which is {@code error} if it fails. */
+    void markDiscarded(int discardIndex, @Nullable SqlError error) {
+        received = new ReceivedResult(error == null ? getDigest() : null, error, discardIndex);
+    }
+
+    /** Returns whether the current result, which is {@code error} if the statement fails, is what the client received. */
+    boolean givesReceivedResult(@Nullable SqlError error) {
+        ReceivedResult expected = Objects.requireNonNull(received);
+        return Objects.equals(error, expected.error())
+                && (expected.digest() == null || expected.digest().equals(getDigest()));
+    }
+
+    /** Starts a dataflow that yields only the changes after {@code timestamp}. The plan must be stateless. */
+    void resume(long timestamp, TransactionHost host) {
+        dataflow = Objects.requireNonNull(plan).getDataflow().resume(new StatementEnvironment(host), timestamp);
+        hydrated = true;
     }
 
     /** Evaluates the statement. {@code onReleased} runs once if that outgrows the memory for updates. */
@@ -215,7 +290,7 @@ public final class LiveStatement implements AutoCloseable {
     void addEncodedChanges(EncodedChanges staged) {
         rowCount += staged.rowCount();
         insertsKeys |= !staged.newKeyBounds().isEmpty();
-        staged.returningRows().forEach(row -> rows.add(row, 1));
+        staged.returningRows().forEach(row -> addResultRow(row, 1));
     }
 
     /** Discards the change set of a statement that reads tables, so that it can be hydrated again. */
@@ -226,6 +301,7 @@ public final class LiveStatement implements AutoCloseable {
         hasCorrections = false;
         insertsKeys = false;
         rowCount = 0;
+        rowDigest = rowDigest == null ? null : ResultDigest.EMPTY;
         rows = new ResultRows();
         changes = null;
     }
@@ -233,7 +309,7 @@ public final class LiveStatement implements AutoCloseable {
     /** Returns the error that the change set holds at the current timestamp, not counting collisions with other rows. */
     @Nullable
     SqlError resolveChanges(Catalog catalog) {
-        SqlError error = dataflow == null ? fixedError : dataflow.getErrors().findFirst();
+        SqlError error = dataflow == null ? fixedError : findDataflowError();
         if (error != null || changes != null || updates == null) {
             return error;
         }
@@ -249,6 +325,19 @@ public final class LiveStatement implements AutoCloseable {
     /** Returns the changes as of the last successful {@link #resolveChanges}, or none if they are only in the stage. */
     List<TableChanges> getChanges() {
         return changes == null ? List.of() : changes;
+    }
+
+    /** Returns the changes that the next statement sees. */
+    List<TableChanges> getVisibleChanges() {
+        return hasReceivedError() ? List.of() : getChanges();
+    }
+
+    /** Returns one of the errors of the dataflow, if any, and preferably the one that the client received. */
+    @Nullable
+    SqlError findDataflowError() {
+        Multiset<SqlError> errors = Objects.requireNonNull(dataflow).getErrors();
+        SqlError expected = received == null ? null : received.error();
+        return expected != null && errors.getCount(expected) > 0 ? expected : errors.findFirst();
     }
 
     @Nullable
@@ -268,7 +357,9 @@ public final class LiveStatement implements AutoCloseable {
         changes = null;
         Row resultRow = table == null ? update.row() : WriteExpansion.findReturningRow(update.row());
         if (resultRow != null) {
-            rows.add(resultRow, update.diff());
+            addResultRow(resultRow, update.diff());
+        }
+        if (resultRow != null && !isDiscarded()) {
             listener.countResultRow(resultRow);
         }
         if (table != null) {
@@ -282,6 +373,19 @@ public final class LiveStatement implements AutoCloseable {
         }
     }
 
+    private void addResultRow(Row row, long diff) {
+        if (rowDigest != null) {
+            rowDigest = rowDigest.addRow(row, diff);
+        }
+        if (!isDiscarded()) {
+            rows.add(row, diff);
+        }
+    }
+
+    private @Nullable ResultDigest getDigest() {
+        return rowDigest == null ? null : rowDigest.withRowCount(rowCount);
+    }
+
     private void closeDataflow() {
         if (dataflow != null) {
             dataflow.close();
@@ -291,7 +395,9 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Observes the growth of a change set. */
     interface ChangeListener {
-        void addUpdate(LiveStatement statement, TableUpdate update);
+        ChangeListener NONE = _ -> {};
+
+        default void addUpdate(LiveStatement statement, TableUpdate update) {}
 
         void countResultRow(Row row);
     }
@@ -346,7 +452,8 @@ public final class LiveStatement implements AutoCloseable {
 
         @Override
         public List<Row> readSystemRelation(String name, Row arguments) {
-            return host.readSystemRelation(name, arguments);
+            systemRows = systemRows == null ? new HashMap<>() : systemRows;
+            return systemRows.computeIfAbsent(Row.of(name, arguments), _ -> host.readSystemRelation(name, arguments));
         }
 
         @Override

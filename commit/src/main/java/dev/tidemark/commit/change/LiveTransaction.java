@@ -1,28 +1,28 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
-import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
-import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A sequence of statements, evaluated in order at one timestamp, where each sees the changes of the earlier ones.
- * Evaluation stops at the first statement that fails. Not thread-safe.
+ * Evaluation stops at the first statement that fails. One with a {@link ReceivedResult} fails, with 40001, exactly if it gives
+ * another result. Not thread-safe.
  */
 public final class LiveTransaction implements AutoCloseable {
     private final List<LiveStatement> statements = new ArrayList<>();
@@ -31,14 +31,19 @@ public final class LiveTransaction implements AutoCloseable {
     private final RecordingSource source;
     private final ChangeRouter router;
     private final boolean mustStaySmall;
-    private final Set<Integer> unreadableTableIds = new HashSet<>();
+    private final KeyChecker keys;
+    private final StreamedQueries streamedQueries = new StreamedQueries();
 
     private Catalog catalog;
     private long timestamp;
     private Overlay overlay = new Overlay();
     private int succeededCount;
     private @Nullable SqlError error;
+    /** The last statement that reads tables or undoes others. Those before it cannot leave their keys to the stage. */
     private int lastReaderIndex = -1;
+
+    private boolean hasDeferredProbes;
+    private boolean complete;
 
     /**
      * Starts without statements.
@@ -55,28 +60,34 @@ public final class LiveTransaction implements AutoCloseable {
         this.mustStaySmall = mustStaySmall;
         source = new RecordingSource(host, this::getCatalog, workingSet, timestamp, mustStaySmall);
         router = new ChangeRouter(statements, host, mustStaySmall);
+        keys = new KeyChecker(source, this::getCatalog);
     }
 
     public void add(LiveStatement statement) {
         if (statement.readsTables()) {
-            lastReaderIndex = statements.size();
-            if (router.isStaged()) {
-                restartPass();
-            }
+            probeKeysBefore(statements.size());
         }
         statements.add(statement);
     }
 
     /** Declares that no statement will be added, so that nothing reads the changes of the last one. */
     public void markComplete() {
-        router.markComplete();
+        complete = true;
+        if (!streamedQueries.hasQueryAfter(statements.size() - 1)) {
+            router.markComplete();
+        }
+        if (router.isStaged() && lastReaderIndex < 0) {
+            // It holds only key probes, which the validation of the stage repeats incrementally.
+            workingSet.clear();
+        }
     }
 
     /** Reads, in one round, what the statements that are not evaluated yet will certainly read. */
     public void prefetchReads() {
         List<ReadSpec> reads = new ArrayList<>();
+        Map<Integer, Set<Bytes>> keysByTable = new HashMap<>(0);
         for (LiveStatement statement : statements.subList(succeededCount, statements.size())) {
-            if (router.isStaged()) {
+            if (complete && router.isStaged()) {
                 break;
             }
             if (statement.readsTables()) {
@@ -86,16 +97,27 @@ public final class LiveTransaction implements AutoCloseable {
                 continue;
             }
             hydrateIfNecessary(statement);
-            if (!router.isStaged() && statement.resolveChanges(catalog) == null) {
-                statement.getChanges().forEach(changes -> addProbe(changes, reads));
+            if (!mayDeferProbe(statement) && statement.resolveChanges(catalog) == null) {
+                statement.getChanges().forEach(changes -> keys.collectKeys(changes, keysByTable));
             }
         }
-        source.prefetchReads(reads);
+        source.prefetchReads(reads, keysByTable);
     }
 
-    /** Evaluates the remaining statements, up to the first that fails. */
+    /**
+     * Evaluates the remaining statements, up to the first that fails.
+     *
+     * @throws dev.tidemark.core.SqlException 40001 if the result of a streamed query does not hold at the current timestamp
+     */
     public void evaluateStatements() {
         evaluateUpTo(statements.size());
+        if (!streamedQueries.isCatchingUp()) {
+            return;
+        }
+        if ((error != null && streamedQueries.hasQueryAfter(succeededCount))
+                || !streamedQueries.finishCatchUp(statements, timestamp, catalog, host)) {
+            throw ReceivedResult.CONFLICT.toException();
+        }
     }
 
     /** Evaluates the remaining statements among the first {@code statementCount}, up to the first that fails. */
@@ -109,8 +131,81 @@ public final class LiveTransaction implements AutoCloseable {
         }
     }
 
+    /**
+     * Evaluates the next statement, a query whose result the client receives at once, if a commit request can carry what it
+     * reads. The sequencer can then validate the result by itself.
+     *
+     * @return the output; or null if the query fails, which {@link #getError} tells, or is too large and must be removed
+     */
+    public @Nullable StatementOutput tryEvaluateQuery() {
+        LiveStatement query = statements.get(succeededCount);
+        SizeBudget resultBudget = host.getLimits().createQueryBudget();
+        query.setSource(createSource(source, overlay));
+        query.enableDigest();
+        if (!source.tryCarryingQuery(query, () -> query.hydrate(timestamp, host, resultBudget::addOrThrow, () -> {}))) {
+            return null;
+        }
+        finishStatement(query);
+        if (error != null) {
+            return null;
+        }
+        StatementOutput output = query.getEffect().output();
+        query.markDiscarded(succeededCount - 1, null);
+        query.takeRows().close();
+        return output;
+    }
+
+    /** Returns whether {@link #tryEvaluateQuery} is likely to succeed for {@code plan}. */
+    public boolean mayCarryQuery(ExecutablePlan plan) {
+        return plan.readsFewRows() && !hasDeferredProbes && source.hasRoomForQuery();
+    }
+
+    /** Returns the rows that {@code opener} computes from what the next statement would see, and validates them at the commit. */
+    public UpdateCursor streamQuery(
+            ExecutablePlan plan, StatementContext context, BiFunction<DataSource, StreamedQuery, UpdateCursor> opener) {
+        StreamedQuery query = streamedQueries.add(succeededCount, plan, context);
+        DataSource committed = new ValidatedSource(host.getSource(), catalog, query.getReads());
+        UpdateCursor rows = opener.apply(overlay.isEmpty() ? committed : createSource(committed, overlay), query);
+        return Cursors.withCloseAction(rows, overlay.registerCursor());
+    }
+
+    /** Makes any change to {@code reads} a conflict. */
+    public void requireUnchanged(ReadSet reads) {
+        streamedQueries
+                .add(succeededCount, null, StatementContext.EMPTY)
+                .getReads()
+                .addAll(reads);
+    }
+
+    /** Keeps the last statement, which has failed, only to validate its error. */
+    public void discardFailedStatement() {
+        LiveStatement failed = statements.get(succeededCount);
+        router.retractStatements(List.of(failed));
+        failed.markDiscarded(succeededCount, Objects.requireNonNull(error));
+        error = null;
+        lastReaderIndex = Math.max(lastReaderIndex, succeededCount);
+        applyStatement(failed);
+    }
+
+    /** Adds a ROLLBACK TO SAVEPOINT that undoes the statements from {@code startIndex} on. All must have been evaluated. */
+    public void undoStatements(int startIndex) {
+        List<LiveStatement> undone = statements.subList(startIndex, statements.size());
+        router.retractStatements(undone);
+        overlay = overlay.toWritable();
+        for (LiveStatement statement : undone.reversed()) {
+            if (!statement.isDiscarded()) {
+                overlay.revertChanges(statement.getChanges());
+                statement.markDiscarded(statements.size(), null);
+            }
+        }
+        probeKeysBefore(statements.size());
+        statements.add(LiveStatement.createRollback(statements.size()));
+        evaluateStatements();
+    }
+
     /** Moves to {@code newTimestamp}, and returns the number of updates that the working set took. */
     public long advanceTimestamp(long newTimestamp) {
+        streamedQueries.beginCatchUp(statements, timestamp);
         long updateCount = source.advanceTimestamp(newTimestamp);
         timestamp = newTimestamp;
         if (!isSmall()) {
@@ -127,13 +222,57 @@ public final class LiveTransaction implements AutoCloseable {
         if (error != null || !router.isStaged()) {
             return;
         }
-        error = host.validateStage(timestamp);
-
-        while (error != null && succeededCount > 0) {
-            if (statements.get(--succeededCount).insertsKeys()) {
-                break;
-            }
+        SqlError duplicate = host.validateStage(timestamp);
+        if (duplicate == null) {
+            return;
         }
+        // The stage does not tell which statement inserted the key. It was absent for those with a received result.
+        int index = succeededCount - 1;
+        while (index > 0
+                && (!statements.get(index).insertsKeys()
+                        || statements.get(index).getReceived() != null)) {
+            index--;
+        }
+        succeededCount = Math.max(index, 0);
+        LiveStatement suspect = statements.get(succeededCount);
+        error = suspect.insertsKeys() && suspect.getReceived() == null ? duplicate : ReceivedResult.CONFLICT;
+    }
+
+    /** Returns whether the evaluation of the staged {@code write}, which is the last that has succeeded, checked its keys. */
+    public boolean hasProbedKeys(LiveStatement write) {
+        return !mayDeferProbe(write)
+                && overlay.isReadable(
+                        Objects.requireNonNull(write.getTargetTable()).id());
+    }
+
+    /**
+     * Checks the keys of the last statement in the stage, unless it is one of many small ones that would each wait for the log.
+     *
+     * @return false if its keys remain unchecked until the commit
+     */
+    public boolean checkKeysOfLastStatement(boolean isCopy) {
+        if (error != null || !(isCopy || mayDeferProbe(statements.getLast()))) {
+            return false;
+        }
+        SqlError duplicate = host.validateStage(timestamp);
+        if (duplicate != null) {
+            // Probing gives the error that later evaluations will give, unless the changes are only in the stage.
+            lastReaderIndex = statements.size();
+            restartPass();
+            evaluateStatements();
+        }
+        if (duplicate != null && error == null) {
+            restartPass();
+            evaluateUpTo(statements.size() - 1);
+            error = duplicate;
+        }
+        return true;
+    }
+
+    /** Returns whether the statement is staged, and the workers check its keys faster than probes would. */
+    private boolean mayDeferProbe(LiveStatement statement) {
+        return router.isStaged()
+                && (complete || statement.getRowCount() > host.getLimits().maxRowCount());
     }
 
     /** Moves the change sets to a stage, however small they are. */
@@ -143,19 +282,21 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Removes all but the first {@code statementCount} statements. */
     public void truncateStatements(int statementCount) {
+
         List<LiveStatement> removed = statements.subList(statementCount, statements.size());
         router.retractStatements(removed);
+        boolean hadChanges =
+                removed.stream().anyMatch(statement -> statement.getRowCount() > 0 && !statement.isQuery());
         removed.forEach(LiveStatement::close);
         removed.clear();
-        router.recountUpdates();
-        restartPass();
-    }
-
-    /** Returns {@code committed} as the next statement would see it. */
-    public DataSource overlayChanges(DataSource committed) {
-        Overlay copy = new Overlay();
-        statements.subList(0, succeededCount).forEach(statement -> copy.applyChanges(statement.getChanges()));
-        return new OverlaySource(committed, catalog, timestamp, copy, copy, Set.copyOf(unreadableTableIds));
+        if (hadChanges && !router.isStaged()) {
+            router.recountUpdates();
+        }
+        if (statementCount < succeededCount) {
+            restartPass();
+        } else if (statementCount == succeededCount) {
+            error = null;
+        }
     }
 
     /** Replaces the catalog by a later one in which every statement has an equivalent plan. */
@@ -197,14 +338,28 @@ public final class LiveTransaction implements AutoCloseable {
         return workingSet.toReads();
     }
 
-    /** Returns the reads whose rows are not in the working set. The caller must not modify them. */
-    public ReadSet getUncarriedReads() {
-        return source.getUncarriedReads();
+    /** Returns the reads of the statements, carried or not, without their rows. */
+    public ReadSet collectStatementReads() {
+        ReadSet reads = new ReadSet();
+        reads.addAll(source.getUncarriedReads());
+        getCarriedReads().stream()
+                .map(CarriedRead::spec)
+                .filter(spec -> !WorkingSet.isHint(spec))
+                .forEach(reads::add);
+        return reads;
+    }
+
+    /** Returns the reads of the streamed queries. */
+    public List<ReadSpec> listStreamedReads() {
+        return streamedQueries.isEmpty()
+                ? List.of()
+                : streamedQueries.collectReads().toSpecs();
     }
 
     @Override
     public void close() {
         statements.forEach(LiveStatement::close);
+        streamedQueries.close();
     }
 
     private void hydrateIfNecessary(LiveStatement statement) {
@@ -220,11 +375,12 @@ public final class LiveTransaction implements AutoCloseable {
         }
     }
 
-    /** Workers see only committed rows, so they can evaluate only the first statement. */
+    /** Workers see only committed rows, so they can evaluate only the first write. */
     private void delegateIfRowLocal(LiveStatement statement) {
-        RowLocalWrite write = statement == statements.getFirst()
-                ? RowLocalWrite.find(Objects.requireNonNull(statement.getPlan()), statement.getContext())
-                : null;
+        RowLocalWrite write =
+                statements.stream().takeWhile(earlier -> earlier != statement).allMatch(LiveStatement::isQuery)
+                        ? RowLocalWrite.find(Objects.requireNonNull(statement.getPlan()), statement.getContext())
+                        : null;
         if (write != null) {
             source.stopCarryingRows();
             host.startDelegation(write, statement::addEncodedChanges);
@@ -233,70 +389,35 @@ public final class LiveTransaction implements AutoCloseable {
 
     private void finishStatement(LiveStatement statement) {
         error = statement.resolveChanges(catalog);
-        ExecutablePlan plan = statement.getPlan();
-        TableDefinition table = plan == null ? null : plan.getTargetTable();
+        TableDefinition table = statement.getTargetTable();
         // The overlay lacks changes of an unreadable table, so only the workers can check its keys, in the stage.
-        if (table == null || !unreadableTableIds.contains(table.id())) {
+        if (error == null && (table == null || overlay.isReadable(table.id()))) {
+            // Workers check only the sum of a stage. A later statement must not see a duplicate, delete it or undo it.
+            boolean defersProbe =
+                    succeededCount >= lastReaderIndex && !statement.isDiscarded() && mayDeferProbe(statement);
+            hasDeferredProbes |= defersProbe && statement.insertsKeys();
             for (TableChanges changes : statement.getChanges()) {
-                error = error == null ? findKeyCollision(changes) : error;
+                error = error == null ? keys.findCollision(changes, overlay, defersProbe) : error;
             }
         }
-        if (error != null) {
-            return;
+        if (statement.getReceived() != null) {
+            error = statement.givesReceivedResult(error) ? null : ReceivedResult.CONFLICT;
         }
-
-        if (statement.getUpdates() == null && table != null) {
-            unreadableTableIds.add(table.id());
-        }
-        overlay.applyChanges(statement.getChanges());
-        succeededCount++;
-    }
-
-    private @Nullable SqlError findKeyCollision(TableChanges changes) {
-        TableDefinition table = catalog.getTable(changes.tableId());
-        Set<Bytes> newKeys = getNewKeys(changes);
-        if (newKeys.isEmpty()) {
-            return null;
-        }
-        Map<Bytes, RowChange> earlierChanges = overlay.getChanges(table.id());
-        for (Iterator<Bytes> keys = newKeys.iterator(); keys.hasNext() && !earlierChanges.isEmpty(); ) {
-            RowChange earlier = earlierChanges.get(keys.next());
-            if (earlier != null && earlier.newRow() != null) {
-                return WriteExpansion.createUniqueViolation(table, earlier.newRow());
-            }
-            if (earlier != null) {
-                keys.remove();
-            }
-        }
-        // Workers check the keys of a stage, but only of its sum. A later statement must not see a duplicate, or delete
-        // it.
-        boolean needsProbe = !newKeys.isEmpty() && (!router.isStaged() || succeededCount < lastReaderIndex);
-        List<Update> existingRows = needsProbe ? source.probeKeys(table, newKeys) : List.of();
-        return existingRows.isEmpty()
-                ? null
-                : WriteExpansion.createUniqueViolation(
-                        table, existingRows.getFirst().row());
-    }
-
-    private void addProbe(TableChanges changes, List<ReadSpec> reads) {
-        Set<Bytes> newKeys = getNewKeys(changes);
-        if (!newKeys.isEmpty()) {
-            reads.add(ReadSpec.of(
-                    changes.tableId(),
-                    new KeyCondition.Equal(catalog.getTable(changes.tableId()).primaryKey(), newKeys)));
+        if (error == null) {
+            applyStatement(statement);
         }
     }
 
-    private Set<Bytes> getNewKeys(TableChanges changes) {
-        Set<Bytes> keys = new LinkedHashSet<>();
-        if (WriteExpansion.hasChosenKeys(catalog.getTable(changes.tableId()))) {
-            for (RowChange change : changes.changes()) {
-                if (change.oldRow() == null) {
-                    keys.add(change.key());
-                }
-            }
+    private void applyStatement(LiveStatement statement) {
+        overlay = overlay.toWritable();
+        overlay.applyStatement(succeededCount++, statement, statement.getVisibleChanges());
+    }
+
+    private void probeKeysBefore(int readerIndex) {
+        lastReaderIndex = readerIndex;
+        if (hasDeferredProbes) {
+            restartPass();
         }
-        return keys;
     }
 
     private void resetReaders() {
@@ -307,7 +428,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     private void restartPass() {
         overlay = new Overlay();
-        unreadableTableIds.clear();
+        hasDeferredProbes = false;
         succeededCount = 0;
         error = null;
     }
@@ -323,15 +444,16 @@ public final class LiveTransaction implements AutoCloseable {
                 && succeededCount < statements.size()
                 && statements.get(succeededCount).isHydrated()) {
             LiveStatement statement = statements.get(succeededCount);
-            List<TableChanges> previousChanges = statement.getChanges();
+            List<TableChanges> previousChanges = statement.getVisibleChanges();
+            int index = succeededCount;
             statement.setSource(createSource(source, previousOverlay));
             statement.advanceTimestamp(timestamp, router);
             finishStatement(statement);
-            previousOverlay.applyChanges(previousChanges);
+            previousOverlay.applyStatement(index, statement, previousChanges);
         }
     }
 
     private DataSource createSource(DataSource committed, Overlay previous) {
-        return new OverlaySource(committed, catalog, timestamp, overlay, previous, unreadableTableIds);
+        return new OverlaySource(committed, catalog, timestamp, overlay, previous);
     }
 }

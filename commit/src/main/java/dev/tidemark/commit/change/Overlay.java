@@ -8,6 +8,7 @@ import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class Overlay {
     private final Map<Integer, Map<Bytes, RowChange>> changesByTable = new Int2ObjectArrayMap<>(2);
     private final List<TableChanges> additiveChanges = new ArrayList<>(0);
+    /** The tables with changes that were too large to keep. */
+    private final Set<Integer> unreadableTableIds = new HashSet<>(0);
+    /** The changes of undone statements that are still visible. Savepoints nest, so the last is undone first. */
+    private final List<UndoneChanges> undoneChanges = new ArrayList<>(0);
+
+    private int openCursorCount;
+
+    private record UndoneChanges(int discardIndex, List<TableChanges> changes) {}
 
     /** Returns the net changes of {@code tables}, which apply in order. */
     public static List<TableChanges> mergeChanges(List<TableChanges> tables) {
@@ -30,7 +39,61 @@ public final class Overlay {
         return result;
     }
 
-    void applyChanges(List<TableChanges> tables) {
+    /** Applies {@code changes} of the statement at {@code index}, and reverts those of the statements that it undoes. */
+    void applyStatement(int index, LiveStatement statement, List<TableChanges> changes) {
+        applyChanges(changes);
+        TableDefinition table = statement.getTargetTable();
+        if (table != null && statement.getUpdates() == null && !statement.hasReceivedError()) {
+            unreadableTableIds.add(table.id());
+        }
+        Integer discardIndex = statement.getDiscardIndex();
+        if (discardIndex != null && !changes.isEmpty()) {
+            undoneChanges.add(new UndoneChanges(discardIndex, changes));
+        }
+        while (!undoneChanges.isEmpty() && undoneChanges.getLast().discardIndex() == index) {
+            revertChanges(undoneChanges.removeLast().changes());
+        }
+    }
+
+    /** Reverts {@code tables}, which must be the last changes that were applied and not reverted. */
+    void revertChanges(List<TableChanges> tables) {
+        for (TableChanges table : tables) {
+            Map<Bytes, RowChange> changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new LinkedHashMap<>());
+            for (RowChange change : table.changes()) {
+                changes.merge(
+                        change.key(),
+                        new RowChange(change.key(), change.newRow(), change.oldRow()),
+                        Overlay::composeChanges);
+            }
+        }
+    }
+
+    boolean isReadable(int tableId) {
+        return !unreadableTableIds.contains(tableId);
+    }
+
+    boolean isEmpty() {
+        return unreadableTableIds.isEmpty() && changesByTable.values().stream().allMatch(Map::isEmpty);
+    }
+
+    /** Notes a cursor that reads this overlay while further statements run, and returns what it must call when it closes. */
+    Runnable registerCursor() {
+        openCursorCount++;
+        return () -> openCursorCount--;
+    }
+
+    /** Returns this overlay, or a copy if a cursor is reading it. */
+    Overlay toWritable() {
+        if (openCursorCount == 0) {
+            return this;
+        }
+        Overlay copy = new Overlay();
+        changesByTable.forEach((tableId, changes) -> copy.changesByTable.put(tableId, new LinkedHashMap<>(changes)));
+        copy.unreadableTableIds.addAll(unreadableTableIds);
+        return copy;
+    }
+
+    private void applyChanges(List<TableChanges> tables) {
         for (TableChanges table : tables) {
             if (table.additive()) {
                 additiveChanges.add(table);

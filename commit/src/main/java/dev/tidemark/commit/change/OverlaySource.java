@@ -22,15 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param current those changes at {@code currentTimestamp}
  * @param previous those changes at the timestamp from which the statement is catching up
- * @param unreadableTableIds the tables whose changes were too large to keep in an overlay
  */
-record OverlaySource(
-        DataSource committed,
-        Catalog catalog,
-        long currentTimestamp,
-        Overlay current,
-        Overlay previous,
-        Set<Integer> unreadableTableIds)
+record OverlaySource(DataSource committed, Catalog catalog, long currentTimestamp, Overlay current, Overlay previous)
         implements DataSource {
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
@@ -70,14 +63,12 @@ record OverlaySource(
     public @Nullable DataSource openViewSource(long timestamp) {
         DataSource viewSource = committed.openViewSource(timestamp);
         Overlay ownChanges = timestamp == currentTimestamp ? current : previous;
-        return viewSource == null
-                ? null
-                : new OverlaySource(viewSource, catalog, timestamp, ownChanges, new Overlay(), unreadableTableIds);
+        return viewSource == null ? null : new OverlaySource(viewSource, catalog, timestamp, ownChanges, new Overlay());
     }
 
     private TableDefinition getReadableTable(ReadSpec spec) {
         TableDefinition table = catalog.getTable(spec.tableId());
-        if (unreadableTableIds.contains(table.id())) {
+        if (!current.isReadable(table.id())) {
             throw SqlError.of(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,
                             "cannot read table \"" + table.name() + "\" in a transaction that has written more than "

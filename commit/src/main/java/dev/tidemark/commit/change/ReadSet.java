@@ -2,9 +2,12 @@ package dev.tidemark.commit.change;
 
 import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,6 +70,20 @@ public final class ReadSet {
         List<ReadSpec> specs = new ArrayList<>(otherSpecs);
         keySets.forEach((shape, keySet) -> specs.add(shape.withCondition(keySet.toCondition())));
         return specs;
+    }
+
+    /** Returns whether {@code source} has an update in {@code (afterTimestamp, timestamp]} that one of the reads selects. */
+    boolean hasChanges(DataSource source, long afterTimestamp, long timestamp) {
+        for (ReadSpec spec : toSpecs()) {
+            try (UpdateCursor changes = source.readChanges(spec, afterTimestamp, timestamp)) {
+                for (List<Update> batch = changes.next(); batch != null; batch = changes.next()) {
+                    if (!batch.isEmpty()) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
     }
 
     private KeySet getPrimaryKeys(TableDefinition table) {

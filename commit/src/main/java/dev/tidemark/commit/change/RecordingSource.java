@@ -29,10 +29,12 @@ final class RecordingSource implements DataSource {
     private final WorkingSet workingSet;
     private final boolean mustStaySmall;
     private final SizeBudget budget;
+    private final SizeBudget queryBudget;
     private final MemoryContext memory;
-    private final ReadSet uncarriedReads = new ReadSet();
+    private ReadSet uncarriedReads = new ReadSet();
     private long currentTimestamp;
     private boolean carriesRows = true;
+    private boolean inQuery;
 
     RecordingSource(
             TransactionHost host,
@@ -44,6 +46,7 @@ final class RecordingSource implements DataSource {
         memory = host.getDataflowLimits().memory();
         this.catalog = catalog;
         budget = host.getLimits().createBudget();
+        queryBudget = host.getLimits().createQueryBudget();
         this.workingSet = workingSet;
         this.currentTimestamp = timestamp;
         this.mustStaySmall = mustStaySmall;
@@ -58,6 +61,36 @@ final class RecordingSource implements DataSource {
         carriesRows = false;
     }
 
+    boolean hasRoomForQuery() {
+        return carriesRows && queryBudget.hasRoomFor(2, 0) && budget.hasRoomFor(1, 0);
+    }
+
+    /**
+     * Hydrates {@code query} with {@code hydration}, if all its reads fit the share of queries in the working set. Otherwise it
+     * closes the query, records none of its other reads, and returns false.
+     */
+    boolean tryCarryingQuery(LiveStatement query, Runnable hydration) {
+        ReadSet earlierReads = uncarriedReads;
+        uncarriedReads = new ReadSet();
+        inQuery = true;
+        boolean isCarried = false;
+        try {
+            // A query counts as a row, which bounds the number of those that repeat earlier reads.
+            queryBudget.add(query.getContext().parameters());
+            hydration.run();
+            isCarried = uncarriedReads.isEmpty();
+            return isCarried;
+        } catch (TooLargeException e) {
+            return false;
+        } finally {
+            if (!isCarried) {
+                query.close();
+            }
+            inQuery = false;
+            uncarriedReads = earlierReads;
+        }
+    }
+
     /** Moves the working set to {@code timestamp} and returns the number of updates that it took. */
     long advanceTimestamp(long timestamp) {
         long updateCount = workingSet.advanceTimestamp(remote, currentTimestamp, timestamp);
@@ -65,8 +98,11 @@ final class RecordingSource implements DataSource {
         return updateCount;
     }
 
-    /** Reads whatever of {@code specs} is missing, all at once. It gives up on a read that does not fit the budget. */
-    void prefetchReads(List<ReadSpec> specs) {
+    /**
+     * Reads whatever is missing of {@code specs} and of the primary keys {@code keysByTable}, all at once. It gives up on one
+     * of {@code specs} that does not fit the budget.
+     */
+    void prefetchReads(List<ReadSpec> specs, Map<Integer, Set<Bytes>> keysByTable) {
         Map<ReadSpec, Set<Bytes>> keysByShape = new LinkedHashMap<>();
         List<Update> knownRows = new ArrayList<>();
         for (ReadSpec spec : specs) {
@@ -81,6 +117,9 @@ final class RecordingSource implements DataSource {
         try {
             keysByShape.forEach(
                     (shape, keys) -> fetches.add(new Fetch(WorkingSet.withKeys(shape, keys), List.of(), false)));
+            Map<ReadSpec, UpdateCursor> probes = new LinkedHashMap<>(0);
+            keysByTable.forEach((tableId, keys) -> openProbe(catalog.get().getTable(tableId), keys, knownRows, probes));
+            finishProbes(probes, knownRows);
             fetches.forEach(Fetch::readWhileCarried);
         } finally {
             fetches.forEach(Fetch::close);
@@ -90,17 +129,9 @@ final class RecordingSource implements DataSource {
     /** Returns the rows of {@code table} that have one of {@code keys}, and carries them whatever the budget. */
     List<Update> probeKeys(TableDefinition table, Set<Bytes> keys) {
         List<Update> rows = new ArrayList<>();
-        ReadSpec missing =
-                workingSet.lookUp(ReadSpec.of(table.id(), new KeyCondition.Equal(table.primaryKey(), keys)), rows);
-        if (missing != null) {
-            List<Update> fetchedRows = new ArrayList<>();
-            remote.read(missing, currentTimestamp).drain(update -> {
-                memory.reserveBytes(update.row().estimateHeapBytes());
-                fetchedRows.add(update);
-            });
-            workingSet.add(missing, fetchedRows);
-            rows.addAll(fetchedRows);
-        }
+        Map<ReadSpec, UpdateCursor> probes = new LinkedHashMap<>(0);
+        openProbe(table, keys, rows, probes);
+        finishProbes(probes, rows);
         return rows;
     }
 
@@ -108,6 +139,9 @@ final class RecordingSource implements DataSource {
     public UpdateCursor read(ReadSpec spec, long timestamp) {
         // Updates cannot be applied to the first rows of a selection, so the working set holds them only as a hint.
         if (timestamp != currentTimestamp || (spec.reduction() instanceof ReadSpec.TopRows top && !top.isHint())) {
+            if (inQuery) {
+                throw new TooLargeException();
+            }
             recordUncarried(spec);
             return remote.read(spec, timestamp);
         }
@@ -133,6 +167,28 @@ final class RecordingSource implements DataSource {
         if (!WorkingSet.isHint(spec)) {
             uncarriedReads.add(spec);
         }
+    }
+
+    /** Adds the known rows with one of {@code keys} to {@code rows}, and the read of the others to {@code probes}. */
+    private void openProbe(
+            TableDefinition table, Set<Bytes> keys, List<Update> rows, Map<ReadSpec, UpdateCursor> probes) {
+        ReadSpec missing =
+                workingSet.lookUp(ReadSpec.of(table.id(), new KeyCondition.Equal(table.primaryKey(), keys)), rows);
+        if (missing != null) {
+            probes.put(missing, remote.read(missing, currentTimestamp));
+        }
+    }
+
+    private void finishProbes(Map<ReadSpec, UpdateCursor> probes, List<Update> rows) {
+        probes.forEach((spec, cursor) -> {
+            List<Update> fetchedRows = new ArrayList<>();
+            cursor.drain(update -> {
+                memory.reserveBytes(update.row().estimateHeapBytes());
+                fetchedRows.add(update);
+            });
+            workingSet.add(spec, fetchedRows);
+            rows.addAll(fetchedRows);
+        });
     }
 
     /** A remote read that keeps its rows for the working set until they exceed the budget. */
@@ -189,13 +245,18 @@ final class RecordingSource implements DataSource {
                 batch.forEach(update -> fetchedBytes += update.row().getEncoded().length);
             }
             int rowCount = Math.max(rows.size(), WorkingSet.getKeys(spec).size());
-            if (!carriesRows || !budget.hasRoomFor(rowCount, fetchedBytes)) {
+            if (!carriesRows
+                    || !budget.hasRoomFor(rowCount, fetchedBytes)
+                    || (inQuery && !queryBudget.hasRoomFor(rowCount, fetchedBytes))) {
                 stopCarrying();
-                if (mustStaySmall && isDependency) {
+                if ((mustStaySmall || inQuery) && isDependency) {
                     throw new TooLargeException();
                 }
             } else if (batch == null) {
                 budget.add(rowCount, fetchedBytes);
+                if (inQuery) {
+                    queryBudget.add(rowCount, fetchedBytes);
+                }
                 workingSet.add(spec, rows);
                 fetchedRows = null;
             }

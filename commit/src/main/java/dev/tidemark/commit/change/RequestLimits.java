@@ -14,4 +14,9 @@ public record RequestLimits(int maxRowCount, int maxBytes, int chunkBytes) {
     SizeBudget createBudget() {
         return new SizeBudget(maxRowCount, maxBytes);
     }
+
+    /** Returns the share of the carried reads that queries may take, which leaves the rest to the writes after them. */
+    SizeBudget createQueryBudget() {
+        return new SizeBudget(maxRowCount / 4, maxBytes / 4);
+    }
 }

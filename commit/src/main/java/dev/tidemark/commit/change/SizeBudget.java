@@ -19,6 +19,14 @@ final class SizeBudget {
         add(1, row.getEncoded().length);
     }
 
+    /** Counts {@code row}, and throws {@link TooLargeException} if that exceeds a limit. */
+    void addOrThrow(Row row) {
+        add(row);
+        if (isExceeded()) {
+            throw new TooLargeException();
+        }
+    }
+
     void add(long addedRowCount, long addedBytes) {
         rowCount += addedRowCount;
         bytes += addedBytes;

@@ -125,6 +125,10 @@ public final class WorkingSet {
         groups.keySet().removeIf(WorkingSet::isHint);
     }
 
+    void clear() {
+        groups.clear();
+    }
+
     public List<CarriedRead> toReads() {
         List<CarriedRead> reads = new ArrayList<>(groups.size());
         for (Group group : groups.values()) {

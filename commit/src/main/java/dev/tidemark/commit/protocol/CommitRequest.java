@@ -2,6 +2,7 @@ package dev.tidemark.commit.protocol;
 
 import dev.tidemark.commit.change.CarriedRead;
 import dev.tidemark.commit.change.PlanDigest;
+import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
@@ -42,12 +43,13 @@ public record CommitRequest(
      *
      * @param carried reads with their rows, which the sequencer can bring up to date
      * @param live reads of dataflows that are still running on the gateway
-     * @param validated reads whose results the client has seen, and which therefore must not change
+     * @param validated reads of queries that only the gateway can evaluate again, so that a change to them is a mismatch
      */
     public record Reads(Folding folding, CarriedReads carried, List<ReadSpec> live, List<ReadSpec> validated) {
-        /** Returns the specs of the carried and live reads that the statements depend on. */
+        /** Returns the specs of all reads that the statements depend on. */
         public List<ReadSpec> listDependencies() {
             List<ReadSpec> specs = new ArrayList<>(live);
+            specs.addAll(validated);
             for (CarriedRead read : carried.decode()) {
                 if (!WorkingSet.isHint(read.spec())) {
                     specs.add(read.spec());
@@ -78,13 +80,20 @@ public record CommitRequest(
      * @param program an encoded {@link Program}, present if the statement reads tables and may be folded
      * @param effect the effect at the read timestamp; absent if evaluation failed
      * @param selection present under {@link Folding#BY_ROW} if the statement reads a table
+     * @param received present if the client has the result already
      */
     public record StatementRequest(
             @Nullable Bytes program,
             @Nullable EncodedEffect effect,
-            @Nullable Selection selection) {}
+            @Nullable Selection selection,
+            @Nullable ReceivedResult received) {
+        /** Returns whether the effect is only validated, and neither committed nor recorded in the outcome. */
+        public boolean isDiscarded() {
+            return received != null && received.discardIndex() != null;
+        }
+    }
 
-    /** The only read of a statement that has an {@link InPlacePlan}, and whose effect changes no key. */
+    /** The only read of a query, or of a statement that has an {@link InPlacePlan} and whose effect changes no key. */
     public sealed interface Selection {
         int tableId();
 

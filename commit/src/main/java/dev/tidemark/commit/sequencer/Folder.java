@@ -6,7 +6,10 @@ import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.ReceivedResult;
+import dev.tidemark.commit.change.ResultDigest;
 import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.change.Updates;
@@ -25,6 +28,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.Dataflow;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
@@ -33,6 +37,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +75,17 @@ final class Folder {
         List<Effect> decodeEffects() {
             return effects.stream().map(EncodedEffect::decode).toList();
         }
+
+        /** Returns the effects in a range of the statements of {@code request}, without those of discarded statements. */
+        List<EncodedEffect> listCommittedEffects(CommitRequest request, int startIndex, int endIndex) {
+            List<EncodedEffect> committed = new ArrayList<>(endIndex - startIndex);
+            for (int index = startIndex; index < endIndex; index++) {
+                if (!request.statements().get(index).isDiscarded()) {
+                    committed.add(effects.get(index));
+                }
+            }
+            return committed;
+        }
     }
 
     Folder(Tail tail, PlanRegistry plans, ContentionTracker contention) {
@@ -89,13 +106,15 @@ final class Folder {
             if (!mayHaveConflict(request, catalog, budgets)) {
                 return Result.ofUnchanged(request);
             }
-            return budgets.evaluation()
-                    .<@Nullable Result>run(() -> switch (request.reads().folding()) {
-                        case BY_ROW -> foldByRow(request, catalog, timestamp, budgets);
-                        case REEVALUATE -> reevaluateRequest(request, catalog, timestamp, budgets);
-                        case LINEAR -> foldLinear(request, state, timestamp, budgets);
-                        case NONE -> null;
-                    });
+            return budgets.evaluation().<@Nullable Result>run(() -> {
+                Result result = switch (request.reads().folding()) {
+                    case BY_ROW -> foldByRow(request, catalog, timestamp, budgets);
+                    case REEVALUATE -> reevaluateRequest(request, catalog, timestamp, budgets);
+                    case LINEAR -> foldLinear(request, state, timestamp, budgets);
+                    case NONE -> null;
+                };
+                return result == null || changesValidatedRead(request, result, budgets) ? null : result;
+            });
         } catch (TooLargeException | WorkBudget.ExhaustedException | SqlException e) {
             return null;
         } catch (RuntimeException | StackOverflowError e) {
@@ -136,6 +155,41 @@ final class Folder {
         contention.recordConflict(table, table.encodePrimaryKey(row), row);
     }
 
+    /** A query sees the changes of its own transaction, so a fold that alters those can alter its result. */
+    private static boolean changesValidatedRead(CommitRequest request, Result result, FoldBudgets budgets) {
+        List<ReadSpec> specs = request.reads().validated();
+        if (result.corrections().stream()
+                .anyMatch(chunk -> specs.stream().anyMatch(spec -> spec.tableId() == chunk.tableId()))) {
+            return true;
+        }
+        for (int index = 0; !specs.isEmpty() && index < result.effects().size(); index++) {
+            EncodedEffect previous = request.statements().get(index).effect();
+            EncodedEffect current = result.effects().get(index);
+            if (previous == null) {
+                return true;
+            }
+            if (!previous.changes().equals(current.changes())
+                    && Stream.of(previous, current)
+                            .flatMap(effect -> effect.decode().changes().stream())
+                            .anyMatch(changes -> isSelected(changes, specs, budgets))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isSelected(TableChanges changes, List<ReadSpec> specs, FoldBudgets budgets) {
+        List<Update> matches = new ArrayList<>();
+        for (ReadSpec spec : specs) {
+            if (spec.tableId() == changes.tableId()) {
+                budgets.chargeRows(changes.changes().size());
+                Predicate<Row> selector = RowSelector.compile(spec)::matches;
+                changes.changes().forEach(change -> Updates.addMatches(change, selector, matches));
+            }
+        }
+        return !matches.isEmpty();
+    }
+
     private @Nullable Result foldByRow(CommitRequest request, Catalog catalog, long timestamp, FoldBudgets budgets) {
         Result result = new RowFolder(tail, plans, contention, request, catalog, budgets).foldRows();
         return result != null ? result : reevaluateRequest(request, catalog, timestamp, budgets);
@@ -167,7 +221,11 @@ final class Folder {
         changesByRead.forEach((spec, updates) -> workingSet.applyChanges(spec, Updates.accumulate(spec, updates)));
         TailHost host = new TailHost(tail, catalog, budgets);
         try (LiveTransaction transaction = new LiveTransaction(host, catalog, timestamp, workingSet, true)) {
-            request.statements().forEach(statement -> transaction.add(createStatement(statement, request, catalog)));
+            for (CommitRequest.StatementRequest statement : request.statements()) {
+                LiveStatement live = createStatement(statement, request, catalog);
+                live.setReceived(statement.received());
+                transaction.add(live);
+            }
             transaction.evaluateStatements();
             List<EncodedEffect> effects = new ArrayList<>(transaction.getSucceededCount());
             transaction
@@ -222,7 +280,12 @@ final class Folder {
                 rows.add(new Update(returningRow, output.diff()));
             }
         }
-        if (updates.stream().anyMatch(TableUpdate::isNewKey)) {
+        ReceivedResult received = statement.received();
+        boolean changesReceivedResult = received != null
+                && received.digest() != null
+                && (rowCount != received.digest().rowCount()
+                        || !ResultDigest.compute(0, rows).equals(ResultDigest.EMPTY));
+        if (changesReceivedResult || updates.stream().anyMatch(TableUpdate::isNewKey)) {
             return null;
         }
         ChunkBuffers corrections = new ChunkBuffers(state.topology().getPartitionCount(), Integer.MAX_VALUE);

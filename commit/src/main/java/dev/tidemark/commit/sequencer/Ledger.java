@@ -80,7 +80,7 @@ final class Ledger {
         for (int index = 0; index < committedCount; index++) {
             TransactionEnd transaction = transactions.get(index);
             long timestamp = stage != null && index > 0 ? timestamps.getFirst() : takeTimestamp();
-            List<EncodedEffect> effects = result.effects().subList(startIndex, transaction.endIndex());
+            List<EncodedEffect> effects = result.listCommittedEffects(request, startIndex, transaction.endIndex());
             appendChanges(timestamp, merger.merge(effects));
             if (transaction.firstId() != null) {
                 outcomes = OutcomeRow.startCommitted(transaction.firstId(), stage == null ? 0 : stage.stageId());

@@ -1,7 +1,9 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.change.InPlacePlan;
+import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.change.ResultDigest;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.change.WriteExpansion;
@@ -75,7 +77,7 @@ final class RowFolder {
         this.budgets = budgets;
     }
 
-    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key or may insert a stale one. */
+    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key, may insert a stale one, is discarded and has a stale row, or gives another result than its client received. */
     Folder.@Nullable Result foldRows() {
         List<EncodedEffect> effects = new ArrayList<>(request.statements().size());
         for (StatementRequest statement : request.statements()) {
@@ -101,6 +103,9 @@ final class RowFolder {
         List<StaleRow> staleRows = findStaleRows(selection);
         if (staleRows.isEmpty()) {
             return effect;
+        }
+        if (statement.isDiscarded()) {
+            return null;
         }
         budgets.chargeRows(staleRows.size());
         EffectBuilder builder = new EffectBuilder();
@@ -200,7 +205,7 @@ final class RowFolder {
                 ownVersions.put(new TableKey(tableId, stale.key()), Optional.ofNullable(row));
             }
         }
-        return builder.build(plan);
+        return builder.matchesReceived(statement.received()) ? builder.build(plan) : null;
     }
 
     /** Collects the new effect of one statement. */
@@ -240,6 +245,12 @@ final class RowFolder {
             if (evaluatedBytes > MAX_EVALUATED_BYTES) {
                 throw new TooLargeException();
             }
+        }
+
+        boolean matchesReceived(@Nullable ReceivedResult received) {
+            return received == null
+                    || received.digest() == null
+                    || received.digest().equals(ResultDigest.compute(rowCount, resultRows));
         }
 
         EncodedEffect build(InPlacePlan plan) {

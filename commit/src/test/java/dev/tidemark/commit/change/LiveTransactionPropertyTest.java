@@ -24,7 +24,6 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,11 +120,7 @@ class LiveTransactionPropertyTest {
         }
 
         void checkReadSet() {
-            List<ReadSpec> readSet = new ArrayList<>(live.getUncarriedReads().toSpecs());
-            live.getCarriedReads().stream()
-                    .map(CarriedRead::spec)
-                    .filter(spec -> !WorkingSet.isHint(spec))
-                    .forEach(readSet::add);
+            List<ReadSpec> readSet = live.collectStatementReads().toSpecs();
             generator.writeRows(
                     database,
                     60,

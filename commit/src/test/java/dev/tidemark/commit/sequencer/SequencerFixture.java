@@ -200,6 +200,7 @@ final class SequencerFixture implements SequencerClock {
                     List.of(new CommitRequest.StatementRequest(
                             null,
                             EncodedEffect.encode(new Effect(changes, new StatementOutput(1, List.of(), false, 0))),
+                            null,
                             null)),
                     Map.of(),
                     null,

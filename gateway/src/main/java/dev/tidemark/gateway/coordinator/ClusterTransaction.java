@@ -4,7 +4,9 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.QueryEnvironment;
-import dev.tidemark.commit.change.ValidatedSource;
+import dev.tidemark.commit.change.ReadSet;
+import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.change.StreamedQuery;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
@@ -16,16 +18,26 @@ import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transaction} on the cluster. */
 final class ClusterTransaction implements Transaction {
     private final Services services;
     private final TransactionState state;
+    /** The statements of the workspace whose results the client has received, including the discarded ones. */
     private final List<Step> bufferedSteps = new ArrayList<>();
+    /** The indexes in {@link #bufferedSteps} of the writes that are not undone, which are all that the caller counts. */
+    private final IntList writeIndexes = new IntArrayList(0);
+
+    private boolean atomic;
+    /** Why the earlier queries cannot be validated. The transaction can go on reading, but cannot commit a write. */
+    private @Nullable SqlError validationError;
     /** Holds the snapshot for open cursors, which may outlive the workspace. */
     private @Nullable HistoryHold snapshot;
 
@@ -49,19 +61,42 @@ final class ClusterTransaction implements Transaction {
         beginCall(cancellation);
         Catalog catalog = services.views().getView().catalog();
         ExecutablePlan plan = statement.planner().apply(catalog);
+        if (plan.readsTables() && !state.getOptions().singleQuery() && resubmission == null) {
+            return runValidatedQuery(statement);
+        }
         if (plan.readsTables()) {
             Catalog latestCatalog = takeSnapshot().catalog();
             plan = latestCatalog == catalog ? plan : statement.planner().apply(latestCatalog);
             catalog = latestCatalog;
         }
         state.setCatalog(catalog);
-        DataSource source = state.getSource();
-        if (!state.getOptions().singleQuery()) {
-            source = new ValidatedSource(source, catalog, state.getQueryReads());
+        return openCursor(plan, statement, state.getSource(), null);
+    }
+
+    private UpdateCursor runValidatedQuery(Statement statement) {
+        Workspace current = openWorkspace();
+        LiveTransaction live = current.getLive();
+        ExecutablePlan plan = statement.planner().apply(live.getCatalog());
+        int index = bufferedSteps.size();
+        if (live.mayCarryQuery(plan)) {
+            StatementOutput output = evaluateNext(current, statement, live::tryEvaluateQuery);
+            if (output != null) {
+                bufferedSteps.add(new Step(statement, null, false));
+                return Results.create(live.getStatements().get(index), output).rows();
+            }
         }
-        if (workspace != null && plan.readsTables()) {
-            source = adoptLatestCatalog(workspace).overlayChanges(source);
-        }
+        removeUnanswered(current);
+        return live.streamQuery(plan, statement.context(), (source, query) -> {
+            if (query.hasPlan()) {
+                current.addStreamedPlan(plan, statement);
+            }
+            return openCursor(plan, statement, source, query);
+        });
+    }
+
+    private UpdateCursor openCursor(
+            ExecutablePlan plan, Statement statement, DataSource source, @Nullable StreamedQuery query) {
+        Cancellation cancellation = state.getCancellation();
         Environment environment = new QueryEnvironment(
                 source,
                 statement.context(),
@@ -69,7 +104,7 @@ final class ClusterTransaction implements Transaction {
                 state.getOptions().systemRelations(),
                 sequenceId -> services.sequences().allocateValue(sequenceId, cancellation),
                 state.getLimits());
-        return QueryCursor.open(plan, environment, getReadTimestamp());
+        return QueryCursor.open(plan, environment, getReadTimestamp(), query);
     }
 
     @Override
@@ -79,6 +114,7 @@ final class ClusterTransaction implements Transaction {
             return;
         }
         Workspace current = openWorkspace();
+        removeUnanswered(current);
         statements.stream().takeWhile(statement -> statement.input() == null).forEach(current::add);
         current.getLive().prefetchReads();
     }
@@ -101,7 +137,10 @@ final class ClusterTransaction implements Transaction {
             if (outcome == null || !outcome.committed()) {
                 throw e;
             }
+            List<Step> writes =
+                    writeIndexes.intStream().mapToObj(bufferedSteps::get).toList();
             closeWorkspace();
+            writes.forEach(this::addWrite);
             fatalError = null;
             resubmission = new Resubmission(outcome, e.getError());
             return replayWrite(statement, resubmission);
@@ -115,7 +154,7 @@ final class ClusterTransaction implements Transaction {
         ExecutablePlan plan = statement.planner().apply(takeSnapshot().catalog());
         StatementResult result = RecordedOutcomes.replayStatement(
                 LiveStatement.create(plan, statement.context(), null), first.outcome(), bufferedSteps.size());
-        bufferedSteps.add(new Step(statement, null, false));
+        addWrite(new Step(statement, null, false));
         return result;
     }
 
@@ -123,31 +162,82 @@ final class ClusterTransaction implements Transaction {
         Workspace current = openWorkspace();
         LiveTransaction live = current.getLive();
         int index = bufferedSteps.size();
-        Limits.checkStatementCount(index + 1);
-        try {
-            if (!current.hasStatement(index, statement)) {
-                discardAfter(current, index);
-                current.add(statement);
+        boolean areKeysChecked = evaluateNext(current, statement, () -> {
+            LiveStatement write = live.getStatements().get(index);
+            if (!statement.hidesRowCount()) {
+                write.enableDigest();
             }
             live.evaluateUpTo(index + 1);
-            if (statement.input() != null) {
-                live.checkStagedKeys();
+            if (live.getError() == null) {
+                state.getLimits().memory().checkRetention();
             }
-            SqlError error = live.getError();
-            if (error != null) {
-                throw error.toException();
+            if (live.isStaged() && write.insertsKeys() && !live.hasProbedKeys(write)) {
+                // The stage must not hold the changes of the statements that were prefetched.
+                current.truncateStatements(index + 1);
+                return live.checkKeysOfLastStatement(statement.input() != null);
             }
-            state.getLimits().memory().checkRetention();
-        } catch (SqlException e) {
-            // Unless planning failed, an undefined table is one that a worker has already dropped.
-            boolean isPlanStale = e.getState() == SqlState.UNDEFINED_TABLE
-                    && live.getStatements().size() > index
-                    && live.getStatements().get(index).getPlan() != null;
-            discardAfter(current, index);
-            throw isPlanStale ? new Workspace.PlanChangedException().toError().toException() : e;
+            return true;
+        });
+        LiveStatement write = live.getStatements().get(index);
+        if (write.readsTables() || (atomic && areKeysChecked)) {
+            write.markReceived();
         }
-        bufferedSteps.add(new Step(statement, null, false));
-        return Results.copyResult(live.getStatements().get(index), live.isStaged());
+        addWrite(new Step(statement, null, false));
+        return Results.copyResult(write, live.isStaged());
+    }
+
+    /** Makes {@code statement} the next one of the workspace, runs {@code evaluation}, and throws the statement's error. */
+    private <T extends @Nullable Object> T evaluateNext(
+            Workspace current, Statement statement, Supplier<T> evaluation) {
+        LiveTransaction live = current.getLive();
+        int index = bufferedSteps.size();
+        Limits.checkStatementCount(index + 1);
+        T result;
+        try {
+            if (!current.hasStatement(index, statement)) {
+                removeUnanswered(current);
+                current.add(statement);
+            }
+            live.evaluateUpTo(index);
+            result = live.getError() == null ? evaluation.get() : throwFatalError(live.getError());
+        } catch (SqlException e) {
+            discardChanges(current, () -> current.truncateStatements(index));
+            // Planning errors are results, so this is a worker that has already dropped a table of the plan.
+            throw e.getState() == SqlState.UNDEFINED_TABLE
+                    ? new Workspace.PlanChangedException().toError().toException()
+                    : e;
+        }
+        SqlError error = live.getError();
+        if (error == null) {
+            return result;
+        }
+        if (live.getSucceededCount() < index) {
+            return throwFatalError(error);
+        }
+        discardChanges(current, () -> {
+            boolean dependsOnData = live.getStatements().get(index).getFixedError() == null;
+            current.truncateStatements(dependsOnData ? index + 1 : index);
+            if (dependsOnData) {
+                live.discardFailedStatement();
+                bufferedSteps.add(new Step(statement, null, false));
+            }
+        });
+        throw error.toException();
+    }
+
+    private <T> T throwFatalError(SqlError error) {
+        fatalError = error;
+        throw error.toException();
+    }
+
+    private void addWrite(Step step) {
+        writeIndexes.add(bufferedSteps.size());
+        bufferedSteps.add(step);
+    }
+
+    @Override
+    public void enableAtomicMode() {
+        atomic = true;
     }
 
     @Override
@@ -156,44 +246,101 @@ final class ClusterTransaction implements Transaction {
     }
 
     @Override
-    public void rollBackTo(int bufferedStatementCount) {
-        bufferedSteps.subList(bufferedStatementCount, bufferedSteps.size()).clear();
-        if (bufferedStatementCount == 0) {
-            closeWorkspace();
-            resubmission = null;
-            fatalError = null;
-        } else if (workspace != null) {
-            discardAfter(workspace, bufferedStatementCount);
+    public void rollBackTo(int bufferedWriteCount) {
+        if (bufferedWriteCount == writeIndexes.size()) {
+            return;
+        }
+        int startIndex = writeIndexes.getInt(bufferedWriteCount);
+        writeIndexes.size(bufferedWriteCount);
+        Workspace current = workspace;
+        if (current == null) {
+            bufferedSteps.subList(startIndex, bufferedSteps.size()).clear();
+            resubmission = bufferedWriteCount == 0 ? null : resubmission;
+            return;
+        }
+        discardChanges(current, () -> {
+            if (fatalError != null) {
+                throw fatalError.toException();
+            }
+            removeUnanswered(current);
+            undoStatements(current, startIndex);
+        });
+    }
+
+    private void undoStatements(Workspace current, int startIndex) {
+        current.undoStatements(startIndex);
+        bufferedSteps.add(new Step(Workspace.ROLLBACK, null, false));
+    }
+
+    /**
+     * Runs {@code removal}, which fails if the changes were too large to keep. If no other write remains, a new workspace then
+     * validates the old one's reads instead of its results. Otherwise the transaction can only roll back.
+     */
+    private void discardChanges(Workspace current, Runnable removal) {
+        try {
+            removal.run();
+        } catch (SqlException e) {
+            fatalError = writeIndexes.isEmpty() ? null : e.getError();
+            if (fatalError == null) {
+                ReadSet reads = current.collectAllReads();
+                closeWorkspace();
+                Workspace replacement = openWorkspace();
+                replacement.getLive().requireUnchanged(reads);
+                undoStatements(replacement, 0);
+            }
         }
     }
 
     @Override
     public CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation) {
         beginCall(cancellation);
-        List<Step> allSteps = new ArrayList<>(bufferedSteps);
-        allSteps.addAll(steps);
-        if (allSteps.isEmpty()) {
+        if (bufferedSteps.isEmpty() && steps.isEmpty()) {
             return new CommitReport(
                     List.of(), 0, List.of(), null, 0, state.getProgress().statistics());
         }
-        allSteps.add(new Step(allSteps.removeLast().statement(), lastId, true));
         if (resubmission != null) {
             openWorkspace().markResubmitted(resubmission.collision());
         }
-        Workspace started = workspace != null || !state.getQueryReads().isEmpty() ? openWorkspace() : null;
+        Workspace started = workspace == null ? null : openWorkspace();
+        if (validationError != null) {
+            throw validationError.toException();
+        }
         if (started != null) {
-            discardAfter(started, bufferedSteps.size());
+            removeUnanswered(started);
         }
         workspace = null;
-        if (fatalError != null) {
-            Objects.requireNonNull(started).close();
-            throw fatalError.toException();
-        }
+        List<Step> allSteps = new ArrayList<>(bufferedSteps);
+        allSteps.addAll(steps);
+        allSteps.add(new Step(allSteps.removeLast().statement(), lastId, true));
         try {
-            return new CommitSequence(services, state, allSteps).run(started);
+            return removeDiscardedResults(new CommitSequence(services, state, allSteps).run(started));
         } finally {
             state.setPhase(Progress.Phase.IDLE);
         }
+    }
+
+    /** Returns {@code report} with the indexes of the caller, who counts no discarded statement. */
+    private CommitReport removeDiscardedResults(CommitReport report) {
+        int discardedCount = bufferedSteps.size() - writeIndexes.size();
+        if (discardedCount == 0) {
+            return report;
+        }
+        List<StatementResult> results = new ArrayList<>();
+        for (int index = 0; index < report.results().size(); index++) {
+            boolean isWrite = results.size() < writeIndexes.size() && writeIndexes.getInt(results.size()) == index;
+            if (isWrite || index >= bufferedSteps.size()) {
+                results.add(report.results().get(index));
+            } else {
+                report.results().get(index).rows().close();
+            }
+        }
+        return new CommitReport(
+                results,
+                Math.max(0, report.committedStatementCount() - discardedCount),
+                report.timestamps(),
+                report.error(),
+                report.errorTimestamp(),
+                report.statistics());
     }
 
     @Override
@@ -220,6 +367,8 @@ final class ClusterTransaction implements Transaction {
             workspace.close();
         }
         workspace = null;
+        bufferedSteps.clear();
+        writeIndexes.clear();
     }
 
     private void beginCall(Cancellation cancellation) {
@@ -245,31 +394,34 @@ final class ClusterTransaction implements Transaction {
         return latest.withTimestamp(timestamp);
     }
 
+    /** Returns the workspace, with the latest known catalog. */
     private Workspace openWorkspace() {
-        if (workspace == null) {
-            workspace = new Workspace(services, state, takeSnapshot(), false);
+        ClusterView view = takeSnapshot();
+        try {
+            if (workspace != null) {
+                workspace.moveTo(view);
+                return workspace;
+            }
+        } catch (Workspace.PlanChangedException e) {
+            if (!writeIndexes.isEmpty()) {
+                throw e.toError().toException();
+            }
+            validationError = e.toError();
+            closeWorkspace();
         }
-        adoptLatestCatalog(workspace);
+        workspace = new Workspace(services, state, view, false);
         return workspace;
     }
 
-    private LiveTransaction adoptLatestCatalog(Workspace current) {
-        try {
-            current.moveTo(takeSnapshot());
-            return current.getLive();
-        } catch (Workspace.PlanChangedException e) {
-            throw e.toError().toException();
+    /** Removes the statements that were only prefetched, and evaluates the others. */
+    private void removeUnanswered(Workspace current) {
+        LiveTransaction live = current.getLive();
+        if (live.getStatements().size() > bufferedSteps.size()) {
+            current.truncateStatements(bufferedSteps.size());
         }
-    }
-
-    private void discardAfter(Workspace current, int statementCount) {
-        try {
-            if (current.getLive().getStatements().size() > statementCount) {
-                current.truncateStatements(statementCount);
-                current.getLive().evaluateStatements();
-            }
-        } catch (SqlException e) {
-            fatalError = e.getError();
+        live.evaluateStatements();
+        if (live.getError() != null) {
+            throwFatalError(live.getError());
         }
     }
 }

@@ -49,7 +49,7 @@ final class CommitSequence {
                         result.errorTimestamp(),
                         state.getProgress().statistics());
             }
-            state.clearQueryReads();
+
             result = runRound(null);
         }
     }

@@ -1,7 +1,9 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.StreamedQuery;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.Dataflow;
 import dev.tidemark.dataflow.DataflowPlan;
@@ -16,18 +18,22 @@ import org.jspecify.annotations.Nullable;
 final class QueryCursor implements UpdateCursor {
     private final Dataflow dataflow;
     private final UpdateCursor rows;
+    private final @Nullable StreamedQuery query;
+    private boolean hasReturnedRows;
 
-    private QueryCursor(Dataflow dataflow, UpdateCursor rows) {
+    private QueryCursor(Dataflow dataflow, UpdateCursor rows, @Nullable StreamedQuery query) {
+        this.query = query;
         this.dataflow = dataflow;
         this.rows = rows;
     }
 
-    /** Returns the ordered rows of the query {@code plan} at {@code timestamp}. */
-    static UpdateCursor open(ExecutablePlan plan, Environment environment, long timestamp) {
+    /** Returns the ordered rows of the query {@code plan} at {@code timestamp}, and records its result in {@code query}. */
+    static UpdateCursor open(
+            ExecutablePlan plan, Environment environment, long timestamp, @Nullable StreamedQuery query) {
         Dataflow dataflow = plan.getDataflow().start(environment, DataflowPlan.Mode.ONE_SHOT);
         try {
             return ResultOrdering.sortAndProject(
-                    new QueryCursor(dataflow, dataflow.hydrate(timestamp)),
+                    new QueryCursor(dataflow, dataflow.hydrate(timestamp), query),
                     (StatementPlan.Query) plan.getPlan(),
                     environment.getLimits());
         } catch (RuntimeException e) {
@@ -38,11 +44,26 @@ final class QueryCursor implements UpdateCursor {
 
     @Override
     public @Nullable List<Update> next() {
-        List<Update> batch = rows.next();
+        List<Update> batch;
+        try {
+            batch = rows.next();
+        } catch (SqlException e) {
+            if (query != null && !hasReturnedRows) {
+                query.abandon();
+            }
+            throw e;
+        }
         SqlError error = dataflow.getErrors().findFirst();
         if (error != null) {
+            if (query != null) {
+                query.recordError(error);
+            }
             throw error.toException();
         }
+        if (query != null) {
+            query.recordBatch(batch);
+        }
+        hasReturnedRows |= batch != null && !batch.isEmpty();
         return batch;
     }
 

@@ -10,6 +10,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,12 +33,18 @@ final class RecordedOutcomes {
             if (outcome == null || !outcome.committed()) {
                 break;
             }
-            if (outcome.outputs().size() != boundary.endIndex() - results.size()) {
+            List<LiveStatement> transaction = statements.subList(results.size(), boundary.endIndex());
+            if (outcome.outputs().size()
+                    != transaction.stream()
+                            .filter(statement -> !statement.isDiscarded())
+                            .count()) {
                 throw createRefusal(outcome, OTHER_STATEMENTS);
             }
-            outcome.outputs()
-                    .forEach(output ->
-                            results.add(createResult(workspace, statements.get(results.size()), outcome, output)));
+            Iterator<StatementOutput> outputs = outcome.outputs().iterator();
+            transaction.forEach(statement -> results.add(
+                    statement.isDiscarded()
+                            ? Results.takeResult(statement, null)
+                            : createResult(workspace, statement, outcome, outputs.next())));
             timestamps.add(outcome.timestamp());
         }
         if (timestamps.isEmpty()) {

@@ -1,15 +1,12 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.commit.change.CarriedRead;
 import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.PlanDigest;
-import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.Updates;
-import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
@@ -64,7 +61,8 @@ final class RequestBuilder {
                                             statement.copySequenceValues())
                                     .encode(),
                     effect == null ? null : EncodedEffect.encode(effect),
-                    selections == null ? null : selections.get(statements.size())));
+                    selections == null ? null : selections.get(statements.size()),
+                    statement.getReceived()));
         }
         return new CommitRequest(
                 live.getTimestamp(),
@@ -91,7 +89,8 @@ final class RequestBuilder {
                 && plan.readsTables()
                 && plan.getTargetTable() != null
                 && plan.getDataflow().isLinear()
-                && !statement.insertsKeys();
+                && !statement.insertsKeys()
+                && !statement.isDiscarded();
     }
 
     private static Folding chooseFolding(LiveTransaction live) {
@@ -103,23 +102,14 @@ final class RequestBuilder {
 
     private static CommitRequest.Reads describeReads(Workspace workspace, Folding folding) {
         LiveTransaction live = workspace.getLive();
+        List<ReadSpec> validated = live.listStreamedReads();
         if (live.isSmall()) {
             return new CommitRequest.Reads(
-                    folding,
-                    CarriedReads.encode(live.getCarriedReads(), live.getCatalog()),
-                    List.of(),
-                    workspace.getValidatedReads());
+                    folding, CarriedReads.encode(live.getCarriedReads(), live.getCatalog()), List.of(), validated);
         }
-        ReadSet reads = new ReadSet();
-        reads.addAll(live.getUncarriedReads());
-        if (live.isStaged()) {
-            reads.addAll(workspace.openStage().getNewKeyReads());
-        }
-        live.getCarriedReads().stream()
-                .map(CarriedRead::spec)
-                .filter(spec -> !WorkingSet.isHint(spec))
-                .forEach(reads::add);
-        return new CommitRequest.Reads(folding, CarriedReads.EMPTY, reads.toSpecs(), workspace.getValidatedReads());
+
+        return new CommitRequest.Reads(
+                folding, CarriedReads.EMPTY, workspace.collectStatementReads().toSpecs(), validated);
     }
 
     /** Returns the selection of each statement, which is null for a blind one, or null unless all can be folded by row. */
@@ -129,7 +119,7 @@ final class RequestBuilder {
         }
         List<@Nullable Selection> selections = new ArrayList<>();
         for (LiveStatement statement : live.getStatements()) {
-            Selection selection = statement.readsTables() ? findSelection(statement) : null;
+            Selection selection = statement.readsTables() ? findSelection(statement, live.getCatalog()) : null;
             if (selection == null && statement.readsTables()) {
                 return null;
             }
@@ -138,24 +128,25 @@ final class RequestBuilder {
         return selections;
     }
 
-    private static @Nullable Selection findSelection(LiveStatement statement) {
+    private static @Nullable Selection findSelection(LiveStatement statement, Catalog catalog) {
         ExecutablePlan plan = Objects.requireNonNull(statement.getPlan());
-        if (!plan.isInPlace() || statement.insertsKeys()) {
+        boolean isSingleScan = statement.isDiscarded() && plan.isSingleScanQuery();
+        if (!(plan.isInPlace() || isSingleScan) || statement.insertsKeys() || statement.hasReceivedError()) {
             return null;
         }
-        TableDefinition table = Objects.requireNonNull(plan.getTargetTable());
         List<TableChanges> changes = statement.getEffect().changes();
         List<ReadSpec> reads = statement.getInitialReads();
         // The changes of a second table are those of a unique constraint.
         if (changes.size() > 1 || reads.size() != 1) {
             return null;
         }
+        TableDefinition table = catalog.getTable(reads.getFirst().tableId());
         Set<Bytes> keys = Updates.findPrimaryKeys(reads.getFirst(), table);
         if (keys != null && keys.size() == 1) {
             return new Selection.ByKey(table.id(), keys.iterator().next());
         }
         int changeCount = changes.isEmpty() ? 0 : changes.getFirst().changes().size();
-        return changeCount == statement.getRowCount()
+        return changeCount == statement.getRowCount() || statement.isDiscarded()
                 ? new Selection.ByCondition(table.id(), reads.getFirst().condition())
                 : null;
     }

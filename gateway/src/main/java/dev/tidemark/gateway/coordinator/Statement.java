@@ -12,8 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param planner returns the plan for a catalog, normally from the plan cache. It is called again if the catalog changes.
  * @param input the rows of COPY; it may block, and throws {@link SqlException} for bad input
+ * @param hidesRowCount whether the client does not learn the row count, as for TRUNCATE
  */
 public record Statement(
         Function<Catalog, ExecutablePlan> planner,
         StatementContext context,
-        @Nullable UpdateCursor input) {}
+        @Nullable UpdateCursor input,
+        boolean hidesRowCount) {
+    public Statement(
+            Function<Catalog, ExecutablePlan> planner, StatementContext context, @Nullable UpdateCursor input) {
+        this(planner, context, input, false);
+    }
+}

@@ -13,14 +13,15 @@ import org.jspecify.annotations.Nullable;
 public interface Transaction extends AutoCloseable {
     /**
      * Runs a query at the transaction's snapshot, which the first call takes, and sees the buffered writes. If the
-     * transaction also writes, the commit fails with 40001 unless what the query read is unchanged.
+     * transaction also writes, the commit fails with 40001 unless the query gives the same result at the commit timestamp.
      *
      * @return the rows in order; a diff above 1 repeats its row. The cursor may outlive a commit, until {@link #close}.
      */
     UpdateCursor executeQuery(Statement statement, Cancellation cancellation);
 
     /**
-     * Evaluates and buffers a blind write whose result is needed before the commit. Throws its error, if any.
+     * Evaluates and buffers a write whose result is needed before the commit. Throws its error, if any. The commit fails with
+     * 40001 unless the write gives the same result or data-dependent error there, even if it is rolled back by then.
      *
      * @param requestId the id that the transaction is expected to commit under. If that has committed and the write collides
      *     with an existing key, this and the later writes return their recorded results, and the commit writes nothing.
@@ -38,8 +39,11 @@ public interface Transaction extends AutoCloseable {
      */
     CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation);
 
-    /** Checks the keys of blind writes in one round, before the caller passes each of them to {@link #bufferWrite} in order. */
+    /** Reads in one round what {@code statements} will certainly read, before the caller runs each of them in order. */
     void prefetchKeys(List<Statement> statements, Cancellation cancellation);
+
+    /** Makes the commit report a key that another transaction took from a buffered blind write as 40001, instead of 23505. */
+    void enableAtomicMode();
 
     /** Ends a transaction, but not a unit of commit, with the last buffered write. */
     void endBufferedTransaction(TransactionId id);

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.sql.catalog.Catalog;
@@ -14,7 +13,7 @@ final class TransactionState {
     private final long arrivalTimestamp;
     private final DataflowLimits limits;
     private final ClusterSource source;
-    private ReadSet queryReads = new ReadSet();
+
     private Cancellation cancellation = new Cancellation();
     private Catalog catalog;
     private final AtomicInteger attemptCount = new AtomicInteger();
@@ -48,15 +47,6 @@ final class TransactionState {
 
     ClusterSource getSource() {
         return source;
-    }
-
-    /** Returns what queries have read and shown to the client. */
-    ReadSet getQueryReads() {
-        return queryReads;
-    }
-
-    void clearQueryReads() {
-        queryReads = new ReadSet();
     }
 
     Cancellation getCancellation() {

@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.TableUpdate;
@@ -16,14 +17,14 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.DataSource;
-import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,20 @@ import org.jspecify.annotations.Nullable;
  * One thread at a time uses it.
  */
 final class Workspace implements TransactionHost, AutoCloseable {
+    /** Stands for a ROLLBACK TO SAVEPOINT, which has no plan. */
+    static final Statement ROLLBACK = new Statement(
+            _ -> {
+                throw new IllegalStateException("ROLLBACK TO SAVEPOINT has no plan");
+            },
+            StatementContext.EMPTY,
+            null);
+
     private final Services services;
     private final TransactionState state;
     private final List<Statement> statements = new ArrayList<>();
+    /** One statement for each plan of a streamed query, to find out whether a later catalog changes it. */
+    private final Map<ExecutablePlan, Statement> streamedStatements = new IdentityHashMap<>(0);
+
     private final LiveTransaction live;
     private final HistoryHold hold;
     private final DataflowLimits limits;
@@ -104,6 +116,31 @@ final class Workspace implements TransactionHost, AutoCloseable {
         statements.subList(statementCount, statements.size()).clear();
     }
 
+    /** Adds a ROLLBACK TO SAVEPOINT that undoes the statements from {@code startIndex} on. */
+    void undoStatements(int startIndex) {
+        live.undoStatements(startIndex);
+        statements.add(ROLLBACK);
+    }
+
+    void addStreamedPlan(ExecutablePlan plan, Statement statement) {
+        streamedStatements.putIfAbsent(plan, statement);
+    }
+
+    /** Returns the reads of the statements, and those that cover the keys that the stage inserts. */
+    ReadSet collectStatementReads() {
+        ReadSet reads = live.collectStatementReads();
+        if (live.isStaged()) {
+            reads.addAll(openStage().getNewKeyReads());
+        }
+        return reads;
+    }
+
+    ReadSet collectAllReads() {
+        ReadSet reads = collectStatementReads();
+        live.listStreamedReads().forEach(reads::add);
+        return reads;
+    }
+
     /** Catches up to {@code view}. */
     void moveTo(ClusterView view) {
         if (view.catalog().version() != live.getCatalog().version()) {
@@ -115,17 +152,10 @@ final class Workspace implements TransactionHost, AutoCloseable {
     /** Catches up to {@code timestamp}, at which the catalog is unchanged. */
     void moveTo(long timestamp) {
         if (timestamp > live.getTimestamp()) {
-            for (ReadSpec spec : getValidatedReads()) {
-                requireUnchanged(spec, timestamp);
-            }
+
             live.advanceTimestamp(timestamp);
             hold.moveTo(timestamp);
         }
-    }
-
-    /** Returns the reads that no concurrent transaction may change. */
-    List<ReadSpec> getValidatedReads() {
-        return state.getQueryReads().toSpecs();
     }
 
     /** Returns whether a statement that has not been evaluated has streamed input. */
@@ -231,6 +261,11 @@ final class Workspace implements TransactionHost, AutoCloseable {
                 throw new PlanChangedException();
             }
         }
+        streamedStatements.forEach((plan, statement) -> {
+            if (!isStillValid(plan, statement, catalog)) {
+                throw new PlanChangedException();
+            }
+        });
         live.setCatalog(catalog);
         state.setCatalog(catalog);
     }
@@ -240,20 +275,6 @@ final class Workspace implements TransactionHost, AutoCloseable {
             return plan.isEquivalent(statement.planner().apply(catalog));
         } catch (SqlException e) {
             return false;
-        }
-    }
-
-    private void requireUnchanged(ReadSpec spec, long timestamp) {
-        try (UpdateCursor changes = getSource().readChanges(spec, live.getTimestamp(), timestamp)) {
-            for (List<Update> batch = changes.next(); batch != null; batch = changes.next()) {
-                if (!batch.isEmpty()) {
-                    throw new SqlException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access: a concurrent transaction changed rows of \""
-                                    + live.getCatalog().getTable(spec.tableId()).name()
-                                    + "\" that this transaction read");
-                }
-            }
         }
     }
 }

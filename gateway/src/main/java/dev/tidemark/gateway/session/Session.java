@@ -127,7 +127,7 @@ final class Session implements AutoCloseable {
             }
             case Signal.SYNC -> endPipeline();
             case Signal.FLUSH -> {
-                machine.demandResults("Flush");
+                machine.demandResults();
                 writer.getOutput().flush();
             }
             case Signal.TERMINATE -> throw new ConnectionClosedException();

@@ -84,7 +84,7 @@ final class StatementExecutor {
             return;
         }
         access.getRole();
-        machine.demandResults("resuming a portal");
+        machine.demandResults();
         results.sendDescription(portal);
         if (portal.getState() == Portal.State.SUSPENDED) {
             resources.activity().beginStatement(portal.getStatement().getVisibleText());
@@ -196,7 +196,7 @@ final class StatementExecutor {
 
     private void executeCopyIn(
             Portal portal, Action.CopyIn copy, StatementContext context, Position position, ResultReceiver receiver) {
-        machine.demandResults("COPY FROM STDIN");
+        machine.demandResults();
         CopyReader format = CopyReader.create(
                 copy.options(),
                 copy.tableName(),
@@ -226,7 +226,7 @@ final class StatementExecutor {
 
     private StatementResult openSubscription(
             CompiledStatement compiled, Action.Subscribe subscribe, StatementContext context) {
-        machine.demandResults("SUBSCRIBE");
+        machine.demandResults();
         Subscription.Request request = new Subscription.Request(
                 subscribe.plan(),
                 subscribe.catalog(),
@@ -287,7 +287,8 @@ final class StatementExecutor {
                     return portal.getExecutable(catalog, partIndex);
                 },
                 context,
-                input);
+                input,
+                portal.getPlan().getAction() instanceof Action.Truncate);
     }
 
     private static @Nullable Long evaluateTimestamp(@Nullable Expression expression, StatementContext context) {

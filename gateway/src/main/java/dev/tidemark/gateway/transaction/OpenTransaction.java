@@ -34,6 +34,7 @@ final class OpenTransaction {
     private final SessionResources resources;
     private final Transaction transaction;
     private int bufferedCount;
+    private boolean writeAttempted;
     private long bufferedBytes;
     private int referenceCount = 1;
 
@@ -53,6 +54,15 @@ final class OpenTransaction {
         return bufferedCount;
     }
 
+    /** Returns whether a write was evaluated, even if it failed or was undone. */
+    boolean hasAttemptedWrite() {
+        return writeAttempted;
+    }
+
+    void enableAtomicMode() {
+        transaction.enableAtomicMode();
+    }
+
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */
     StatementResult runQuery(Statement statement) {
         return runAdmitted(Phase.READING, selectQueryPool(statement), () -> {
@@ -66,9 +76,7 @@ final class OpenTransaction {
                                 resources.memory().getContext(),
                                 getCancellation())));
             } finally {
-                if (transaction.getReadTimestamp() != 0) {
-                    resources.settings().setReadTimestamp(transaction.getReadTimestamp());
-                }
+                reportReadTimestamp();
             }
         });
     }
@@ -86,7 +94,7 @@ final class OpenTransaction {
         return scans ? admission.scans() : admission.statements();
     }
 
-    /** Probes the keys of several blind writes in one round, before each is buffered. */
+    /** Reads in one round what several statements will certainly read, before each is run. */
     void prefetchKeys(List<Statement> statements) {
         runAdmitted(Phase.BUFFERING, resources.admission().statements(), () -> {
             transaction.prefetchKeys(statements, getCancellation());
@@ -96,10 +104,14 @@ final class OpenTransaction {
 
     /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
     StatementResult bufferWrite(Statement statement, long statementBytes) {
-        StatementResult result = runAdmitted(
-                Phase.BUFFERING,
-                selectWritePool(statement),
-                () -> transaction.bufferWrite(statement, resources.settings().peekRequestId(), getCancellation()));
+        writeAttempted = true;
+        StatementResult result = runAdmitted(Phase.BUFFERING, selectWritePool(statement), () -> {
+            try {
+                return transaction.bufferWrite(statement, resources.settings().peekRequestId(), getCancellation());
+            } finally {
+                reportReadTimestamp();
+            }
+        });
         bufferedCount++;
         bufferedBytes += statementBytes;
         resources.memory().restoreBytes(statementBytes);
@@ -165,6 +177,12 @@ final class OpenTransaction {
 
     private Cancellation getCancellation() {
         return resources.activity().getCancellation();
+    }
+
+    private void reportReadTimestamp() {
+        if (transaction.getReadTimestamp() != 0) {
+            resources.settings().setReadTimestamp(transaction.getReadTimestamp());
+        }
     }
 
     private <T> T runAdmitted(Phase phase, CapacityPool pool, Supplier<T> call) {

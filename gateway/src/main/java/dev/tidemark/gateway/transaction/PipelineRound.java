@@ -121,7 +121,7 @@ final class PipelineRound {
      * @param lastNumber the number of the statement that ends the last transaction, unless that is a read-dependent write
      */
     void visitCommits(int lastNumber, CommitListener listener) {
-        if (report.committedStatementCount() > 0 && (statements.isEmpty() || endsBufferedTransaction())) {
+        if (!report.timestamps().isEmpty() && (statements.isEmpty() || endsBufferedTransaction())) {
             listener.onCommit(
                     statements.isEmpty() ? lastNumber : statements.getFirst().number() - 1,
                     report.timestamps().getFirst());

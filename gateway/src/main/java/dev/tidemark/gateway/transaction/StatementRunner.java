@@ -53,6 +53,11 @@ final class StatementRunner {
         return transaction != null;
     }
 
+    /** Returns whether the open transaction has evaluated a write, even one that failed or was undone. */
+    boolean hasAttemptedWrite() {
+        return transaction != null && transaction.hasAttemptedWrite();
+    }
+
     /** Returns whether the last round reached its commit, as opposed to failing in one of its statements. */
     boolean hasCommitEnded() {
         return commitEnded;
@@ -73,11 +78,14 @@ final class StatementRunner {
         }
     }
 
-    /** Answers the queue, which holds only blind writes and queries, without committing. */
-    void bufferQueue() {
+    /** Answers the queue from the snapshot and the buffered writes, without committing. */
+    void bufferQueue(boolean atomic) {
         List<QueuedStatement> statements = queue.getPrefix(queue.getSize());
         if (statements.isEmpty()) {
             return;
+        }
+        if (atomic && queue.hasWrites()) {
+            getTransaction().enableAtomicMode();
         }
         queue.answerPrefix(statements.size(), index -> {
             QueuedStatement queued = statements.get(index);

@@ -22,9 +22,13 @@ import org.jspecify.annotations.Nullable;
  * SPLIT      joins   commits, with the     runs           commits           rolls back
  *                    Bs before it
  * ATOMIC     joins   joins                 joins          commits           rolls back
- * EXPLICIT   joins   25001                 runs           answers the Bs    to FAILED
+ * EXPLICIT   joins   joins in atomic mode, runs or joins  answers the       to FAILED
+ *                    otherwise 25001                      queue
  * FAILED     25P02   25P02                 25P02          nothing           nothing
  * </pre>
+ *
+ * <p>A statement that joins waits in the queue. If the commit comes before anything demands its result, it is evaluated at the
+ * commit timestamp. Otherwise it is answered from the snapshot, and the commit validates that result.
  *
  * <p>A method that throws {@link SqlException} must be followed by {@link #handleError}.
  */
@@ -36,8 +40,8 @@ public final class TransactionMachine {
     private static final long MAX_QUEUED_BYTES = 16 << 20;
 
     private static final String ATOMIC_MODE_HINT =
-            "Turn autocommit on and send the statement without BEGIN. To commit several"
-                    + " statements as one unit, use atomic mode: SET tidemark.pipeline_mode = 'atomic' and send them in one pipeline.";
+            "Use atomic mode, in which BEGIN ... COMMIT accepts every write: SET tidemark.pipeline_mode = 'atomic',"
+                    + " or ALTER USER ... SET tidemark.pipeline_mode = 'atomic' for all new sessions of a user.";
 
     private final SessionResources resources;
     private final SessionSettings settings;
@@ -46,6 +50,8 @@ public final class TransactionMachine {
     private final PipelineHistory history = new PipelineHistory();
     private final Savepoints savepoints = new Savepoints();
     private State state = State.SPLIT;
+    /** Whether the open transaction has entered atomic mode. It stays in it, whatever it sets later. */
+    private boolean atomic;
 
     /** Whether the open transaction has attempted a write, which uses up the request id even if it fails. */
     private boolean writeAttempted;
@@ -83,11 +89,9 @@ public final class TransactionMachine {
         return state == State.FAILED;
     }
 
-    /** Starts a statement. An implicit transaction that has entered atomic mode stays in it, whatever it sets later. */
     public void beginStatement(StatementKind kind) {
-        if (state == State.SPLIT
-                && kind != StatementKind.SESSION
-                && settings.getValues().atomicMode()) {
+        atomic |= kind != StatementKind.SESSION && settings.getValues().atomicMode();
+        if (state == State.SPLIT && atomic) {
             state = State.ATOMIC;
         }
         history.addStatement();
@@ -99,7 +103,7 @@ public final class TransactionMachine {
     /** Queues a write. {@code inputBytes} is the size of its parameters or data. */
     public void submitWrite(StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
         boolean readDependent = kind == StatementKind.READ_DEPENDENT_WRITE;
-        if (readDependent && state == State.EXPLICIT) {
+        if (readDependent && state == State.EXPLICIT && !atomic) {
             throw createReadDependentRefusal();
         }
         if (readDependent && state == State.SPLIT && !hasWrites()) {
@@ -116,7 +120,7 @@ public final class TransactionMachine {
     }
 
     /**
-     * Runs a query, or queues it if it is part of an atomic batch.
+     * Runs a query, or queues it in atomic mode if it may be evaluated at the commit.
      *
      * @param asOfTimestamp the timestamp of AS OF, which makes the query independent of the transaction
      * @param lastInPipeline whether the pipeline is known to end after this statement
@@ -127,12 +131,14 @@ public final class TransactionMachine {
             boolean lastInPipeline,
             long inputBytes,
             ResultReceiver receiver) {
-        boolean alone = lastInPipeline && queue.getSize() == 0;
-        if (state == State.ATOMIC && asOfTimestamp == null && !alone) {
+        boolean joins = state == State.ATOMIC
+                ? !lastInPipeline || queue.getSize() > 0 || hasWrites()
+                : atomic && queue.hasWrites() && !lastInPipeline;
+        if (joins && asOfTimestamp == null) {
             enqueueStatement(StatementKind.QUERY, List.of(statement), inputBytes, receiver);
             return;
         }
-        demandResults("AS OF");
+        demandResults();
         boolean independent =
                 asOfTimestamp != null || (lastInPipeline && !isInTransactionBlock() && !runner.hasOpenTransaction());
         receiver.receiveResult(
@@ -160,28 +166,19 @@ public final class TransactionMachine {
     /** Answers the queued statements before one that runs at once. An atomic batch stays queued. */
     public void answerQueue() {
         if (state != State.ATOMIC) {
-            commitReadDependentWrites();
-            runner.bufferQueue();
+            demandResults();
         }
     }
 
-    /** Answers all queued statements before the end of the pipeline, which an atomic batch with writes refuses. */
-    public void demandResults(String cause) {
-        if (state == State.ATOMIC && queue.hasWrites()) {
-            throw SqlError.of(
-                            SqlState.FEATURE_NOT_SUPPORTED,
-                            cause
-                                    + " after a write is not supported in atomic mode, because results are sent only after the commit at Sync")
-                    .withHint("Send Sync before reading results, or use tidemark.pipeline_mode = 'split'.")
-                    .toException();
-        }
+    /** Answers all queued statements before the end of the pipeline. */
+    public void demandResults() {
         commitReadDependentWrites();
-        runner.bufferQueue();
+        runner.bufferQueue(atomic);
     }
 
     /** Evaluates the COPY that was just queued, because it must read its data before the session reads another message. */
     public void bufferCopy() {
-        runner.bufferQueue();
+        runner.bufferQueue(atomic);
     }
 
     /** Ends the statements of a pipeline, at Sync or at the end of a simple Query. */
@@ -214,12 +211,13 @@ public final class TransactionMachine {
                     .withHint("Send the statement by itself, or use tidemark.pipeline_mode = 'split'.")
                     .toException();
         }
-        demandResults("DDL");
+        demandResults();
         if (hasWrites()) {
             runner.commitBufferedWritesBeforeDdl();
         }
         runner.closeTransaction();
         state = State.SPLIT;
+        atomic = false;
         writeAttempted = true;
         history.endTransaction(history.getStatementCount() - 1);
         ddl.accept(new DdlCommitter(resources, runner, history.getStatementCount()));
@@ -234,12 +232,8 @@ public final class TransactionMachine {
             sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
             return;
         }
-        commitReadDependentWrites();
-        if (queue.getReadDependentPrefixLength() > 0) {
-            throw createReadDependentRefusal();
-        }
         // If a queued statement fails, this BEGIN is skipped.
-        runner.bufferQueue();
+        demandResults();
         state = State.EXPLICIT;
     }
 
@@ -334,10 +328,10 @@ public final class TransactionMachine {
     }
 
     private void answerQueueBeforeRollback() {
-        if (state == State.ATOMIC && queue.hasWrites()) {
+        if (state == State.ATOMIC && queue.hasWrites() && !runner.hasOpenTransaction()) {
             runner.commitPrefix(queue.getSize(), false, Ending.ROLLBACK);
         } else {
-            demandResults("ROLLBACK");
+            demandResults();
         }
     }
 
@@ -345,7 +339,7 @@ public final class TransactionMachine {
         if (hasWrites()) {
             runner.commitPrefix(queue.getSize(), state == State.SPLIT, ending);
         } else {
-            runner.bufferQueue();
+            runner.bufferQueue(atomic);
         }
         settings.commit();
         resetTransaction();
@@ -364,11 +358,12 @@ public final class TransactionMachine {
         savepoints.clear();
         history.endTransaction(history.getStatementCount());
         writeAttempted = false;
+        atomic = false;
         state = State.SPLIT;
     }
 
     private boolean hasWrites() {
-        return queue.hasWrites() || runner.getBufferedCount() > 0;
+        return queue.hasWrites() || runner.getBufferedCount() > 0 || (atomic && runner.hasAttemptedWrite());
     }
 
     private void warnIfImplicit(boolean implicit) {
@@ -384,7 +379,7 @@ public final class TransactionMachine {
     private static SqlException createReadDependentRefusal() {
         return SqlError.of(
                         SqlState.ACTIVE_SQL_TRANSACTION,
-                        "a read-dependent write (UPDATE, DELETE, INSERT ... SELECT or ON CONFLICT) cannot run inside a transaction block")
+                        "a read-dependent write (UPDATE, DELETE, INSERT ... SELECT or ON CONFLICT) cannot run inside a transaction block in split mode")
                 .withHint(ATOMIC_MODE_HINT)
                 .toException();
     }

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeRow;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -71,6 +73,15 @@ class CommitSimulationTest {
         assertThat(encodedPageCount).isGreaterThan(100);
     }
 
+    /** Each result must hold at the snapshot and at the commit, and each 40001 needs a result that does not hold. */
+    @Test
+    void interactiveTransactionsAreSerializableAndAbortOnlyForChangedResults() {
+        Long onlySeed = Long.getLong("simulation.seed");
+        (onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 1_000)))
+                .parallel()
+                .forEach(seed -> runSimulation(seed, 0.3, true));
+    }
+
     @Test
     void seedDeterminesTheLog() {
         for (long seed = 0; seed < 10; seed++) {
@@ -85,14 +96,19 @@ class CommitSimulationTest {
     }
 
     private static SimulatedCluster runSimulation(long seed, double shortPageProbability) {
+        return runSimulation(seed, shortPageProbability, false);
+    }
+
+    private static SimulatedCluster runSimulation(long seed, double shortPageProbability, boolean isInteractive) {
         try {
-            return simulate(new SimulatedPlatform(seed), shortPageProbability);
+            return simulate(new SimulatedPlatform(seed), shortPageProbability, isInteractive);
         } catch (RuntimeException | AssertionError e) {
             throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
         }
     }
 
-    private static SimulatedCluster simulate(SimulatedPlatform platform, double shortPageProbability) {
+    private static SimulatedCluster simulate(
+            SimulatedPlatform platform, double shortPageProbability, boolean isInteractive) {
         SplittableRandom random = platform.getRandom();
         SimulatedCluster cluster = new SimulatedCluster(platform, random.nextBoolean() ? 1 << 20 : 8_000);
         cluster.setShortPageProbability(shortPageProbability);
@@ -110,9 +126,13 @@ class CommitSimulationTest {
         });
         platform.runUntilIdle(TIMEOUT_NANOS);
 
+        BiFunction<SimulatedClient, Boolean, SqlError> runner =
+                (client, mayCancel) -> isInteractive && platform.drawChance(0.6)
+                        ? client.runInteractiveTransaction()
+                        : client.runTransaction(mayCancel);
         cluster.setFaultProbability(random.nextInt(3) * 0.02);
         clients.forEach(client -> platform.runInBackground(
-                () -> IntStream.range(0, FAULTY_TRANSACTION_COUNT).forEach(_ -> client.runTransaction(true))));
+                () -> IntStream.range(0, FAULTY_TRANSACTION_COUNT).forEach(_ -> runner.apply(client, true))));
         platform.runInBackground(() -> {
             platform.sleep(random.nextLong(100_000_000), new Cancellation());
             administrator.executeDdl("CREATE TABLE unrelated (id int)");
@@ -122,8 +142,8 @@ class CommitSimulationTest {
         cluster.setFaultProbability(0);
         clients.forEach(client -> platform.runInBackground(() -> IntStream.range(0, HEALED_TRANSACTION_COUNT)
                 .forEach(_ -> {
-                    SqlError error = client.runTransaction(false);
-                    assertThat(error == null || error.message().endsWith("that this transaction read"))
+                    SqlError error = runner.apply(client, false);
+                    assertThat(error == null || error.equals(ReceivedResult.CONFLICT))
                             .as("after healing: %s", error)
                             .isTrue();
                 })));

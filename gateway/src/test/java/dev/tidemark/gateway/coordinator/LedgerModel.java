@@ -31,6 +31,8 @@ final class LedgerModel {
     private static final int BRANCH_COUNT = 4;
     private static final int IN_PLACE_SHAPE_COUNT = 4;
     private static final int WRITE_SHAPE_COUNT = 16;
+    private static final int INDEXED_QUERY_SHAPE_COUNT = 3;
+    private static final int QUERY_SHAPE_COUNT = 9;
 
     private List<Account> accounts = new ArrayList<>();
     private final Map<Long, Long> holds = new TreeMap<>();
@@ -57,6 +59,14 @@ final class LedgerModel {
         return copy;
     }
 
+    void restore(LedgerModel saved) {
+        accounts = new ArrayList<>(saved.accounts);
+        holds.clear();
+        holds.putAll(saved.holds);
+        audit.clear();
+        audit.addAll(saved.audit);
+    }
+
     /** Returns the visible columns of every row, by table name. */
     Map<String, List<Row>> listRows() {
         return Map.of(
@@ -79,6 +89,74 @@ final class LedgerModel {
                 model -> model.selectAccounts(account -> account.branch() == branch)
                         .map(Account::toRow)
                         .toList());
+    }
+
+    /** Draws a query of any shape, or if {@code isIndexed} a look-up in one table. Most show only a part of what they read. */
+    static Operation drawQuery(SplittableRandom random, boolean isIndexed) {
+        long id = random.nextBoolean() ? random.nextInt(3) : random.nextInt(ID_COUNT);
+        long branch = random.nextInt(BRANCH_COUNT);
+        long amount = random.nextInt(20);
+        return switch (random.nextInt(isIndexed ? INDEXED_QUERY_SHAPE_COUNT : QUERY_SHAPE_COUNT)) {
+            case 0 -> drawQuery(random);
+            case 1 ->
+                createQuery(
+                        "SELECT branch FROM accounts WHERE id = $1",
+                        id,
+                        model -> model.selectAccounts(account -> account.id() == id)
+                                .map(account -> Row.of(account.branch())));
+            case 2 ->
+                createQuery(
+                        "SELECT id FROM accounts WHERE branch = $1 AND balance > 10",
+                        branch,
+                        model -> model.selectAccounts(account -> account.branch() == branch && account.balance() > 10)
+                                .map(account -> Row.of(account.id())));
+            case 3 ->
+                createQuery(
+                        "SELECT count(*) FROM accounts WHERE balance > $1",
+                        amount,
+                        model -> Stream.of(Row.of(model.selectAccounts(account -> account.balance() > amount)
+                                .count())));
+            case 4 ->
+                createQuery(
+                        "SELECT id FROM accounts WHERE balance >= $1",
+                        amount,
+                        model -> model.selectAccounts(account -> account.balance() >= amount)
+                                .map(account -> Row.of(account.id())));
+            case 5 ->
+                createQuery(
+                        "SELECT id, branch FROM accounts WHERE id >= $1 ORDER BY id LIMIT 2",
+                        id,
+                        model -> model.selectAccounts(account -> account.id() >= id)
+                                .sorted(Comparator.comparingLong(Account::id))
+                                .limit(2)
+                                .map(account -> Row.of(account.id(), account.branch())));
+            case 6 ->
+                createQuery(
+                        "SELECT h.id FROM holds h JOIN accounts a ON a.id = h.account_id WHERE a.branch <= $1",
+                        branch,
+                        model -> model.holds.entrySet().stream()
+                                .flatMap(hold -> model.selectAccounts(account ->
+                                                account.id() == hold.getValue() && account.branch() <= branch)
+                                        .map(_ -> Row.of(hold.getKey()))));
+            case 7 ->
+                createQuery(
+                        "SELECT DISTINCT branch FROM accounts WHERE balance < $1",
+                        amount,
+                        model -> model.selectAccounts(account -> account.balance() < amount)
+                                .map(account -> Row.of(account.branch()))
+                                .distinct());
+            default ->
+                createQuery(
+                        "SELECT id FROM accounts WHERE 100 / (balance - $1) > 20",
+                        amount,
+                        model -> model.selectAccounts(account -> divide(100, account.balance() - amount) > 20)
+                                .map(account -> Row.of(account.id())));
+        };
+    }
+
+    private static Operation createQuery(String sql, long parameter, Function<LedgerModel, Stream<Row>> rows) {
+        return new Operation(
+                sql, List.of(parameter), false, model -> rows.apply(model).toList());
     }
 
     static Operation drawBlindWrite(SplittableRandom random) {

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
@@ -137,6 +138,29 @@ final class SimulatedClient {
         } catch (SqlException e) {
             assertThat(e.getState()).as(e.getMessage()).isIn(SqlState.QUERY_CANCELED, SqlState.SERIALIZATION_FAILURE);
             return e.getError();
+        }
+    }
+
+    /** Runs one random BEGIN ... COMMIT in atomic mode, and returns the error that ended it, if any. */
+    SqlError runInteractiveTransaction() {
+        Cancellation cancellation = new Cancellation();
+        long startTimestamp = history.getLatestTimestamp();
+        try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
+            InteractiveTransaction statements =
+                    new InteractiveTransaction(platform, transaction, this::createStatement);
+            statements.runStatements(cancellation);
+            long readTimestamp = transaction.getReadTimestamp();
+            assertThat(readTimestamp).isGreaterThanOrEqualTo(startTimestamp);
+            List<Operation> operations = List.of(statements.toOperation());
+            history.recordRead(readTimestamp, operations, null);
+            if (!statements.hasAttemptedWrite()) {
+                return null;
+            }
+            SqlError error = commit(transaction, operations, List.of(), history.getLatestTimestamp(), cancellation);
+            if (ReceivedResult.CONFLICT.equals(error) && !statements.hasFailure()) {
+                history.recordAbort(readTimestamp, coordinator.readLatestTimestamp(cancellation), statements);
+            }
+            return error;
         }
     }
 
@@ -276,7 +300,7 @@ final class SimulatedClient {
         if (error == null) {
             assertThat(startIndex).as("committed statements").isEqualTo(operations.size());
             resubmitIfNamed(steps, report, results);
-        } else if (report.errorTimestamp() > 0) {
+        } else if (report.errorTimestamp() > 0 && error.state() != SqlState.SERIALIZATION_FAILURE) {
             assertThat(report.errorTimestamp()).as("error timestamp").isGreaterThanOrEqualTo(startTimestamp);
             history.recordFailure(
                     report.errorTimestamp(),

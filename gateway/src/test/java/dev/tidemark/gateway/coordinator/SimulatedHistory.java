@@ -15,11 +15,14 @@ import java.util.function.Consumer;
 /** What the clients of a simulation were told, checked against a serial replay in timestamp order. */
 final class SimulatedHistory {
     private final List<Observation> observations = new ArrayList<>();
+    private final List<Abort> aborts = new ArrayList<>();
     private long latestTimestamp;
     private int commitCount;
 
     /** At one timestamp the commits come first, because reads and errors hold in the state that they leave. */
     private record Observation(long timestamp, boolean isCommit, Consumer<LedgerModel> check) {}
+
+    private record Abort(long startTimestamp, long endTimestamp, InteractiveTransaction transaction) {}
 
     /** Returns the latest timestamp that any client has been told. Whatever starts now must be ordered after it. */
     long getLatestTimestamp() {
@@ -53,13 +56,26 @@ final class SimulatedHistory {
                                 error -> assertThat(error.getState()).isEqualTo(state)));
     }
 
+    /** Records a 40001, which requires that a result of {@code transaction} differs at some timestamp of the range. */
+    void recordAbort(long startTimestamp, long endTimestamp, InteractiveTransaction transaction) {
+        aborts.add(new Abort(startTimestamp, endTimestamp, transaction));
+    }
+
     /** Checks every observation and returns the final state. */
     LedgerModel verify() {
         LedgerModel model = new LedgerModel();
+        List<Abort> unexplainedAborts = new ArrayList<>(aborts);
         observations.stream()
                 .sorted(Comparator.comparingLong(Observation::timestamp)
                         .thenComparing(observation -> !observation.isCommit()))
-                .forEach(observation -> observation.check().accept(model));
+                .forEach(observation -> {
+                    observation.check().accept(model);
+                    unexplainedAborts.removeIf(abort -> observation.isCommit()
+                            && observation.timestamp() > abort.startTimestamp()
+                            && observation.timestamp() <= abort.endTimestamp()
+                            && abort.transaction().findChangedResult(model.copy()) != null);
+                });
+        assertThat(unexplainedAborts).as("aborts although every result held").isEmpty();
         return model;
     }
 

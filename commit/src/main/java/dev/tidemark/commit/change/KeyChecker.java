@@ -1,0 +1,82 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.Update;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that the keys which a statement inserts are absent from the earlier statements and from the tables. Not thread-safe. */
+final class KeyChecker {
+    private final RecordingSource source;
+    private final Supplier<Catalog> catalog;
+
+    KeyChecker(RecordingSource source, Supplier<Catalog> catalog) {
+        this.source = source;
+        this.catalog = catalog;
+    }
+
+    /**
+     * Returns the 23505 error of {@code changes}, if any.
+     *
+     * @param defersProbe whether to leave the stored rows to the validation of the stage
+     */
+    @Nullable
+    SqlError findCollision(TableChanges changes, Overlay overlay, boolean defersProbe) {
+        TableDefinition table = catalog.get().getTable(changes.tableId());
+        Set<Bytes> newKeys = getNewKeys(table, changes);
+        Map<Bytes, RowChange> earlierChanges = overlay.getChanges(table.id());
+        for (Iterator<Bytes> keys = newKeys.iterator(); keys.hasNext() && !earlierChanges.isEmpty(); ) {
+            RowChange earlier = earlierChanges.get(keys.next());
+            if (earlier != null && earlier.newRow() != null) {
+                return WriteExpansion.createUniqueViolation(table, earlier.newRow());
+            }
+            if (earlier != null) {
+                keys.remove();
+            }
+        }
+        if (newKeys.isEmpty() || defersProbe) {
+            return null;
+        }
+        // Every evaluation must report the same duplicate, in whatever order the rows arrive.
+        List<Update> existingRows = source.probeKeys(table, newKeys);
+        return existingRows.isEmpty()
+                ? null
+                : WriteExpansion.createUniqueViolation(
+                        table,
+                        existingRows.stream()
+                                .map(Update::row)
+                                .min(Comparator.comparing(table::encodePrimaryKey))
+                                .orElseThrow());
+    }
+
+    /** Notes the keys of {@code changes} in {@code keysByTable}, so that those of several statements are read in one round. */
+    void collectKeys(TableChanges changes, Map<Integer, Set<Bytes>> keysByTable) {
+        Set<Bytes> newKeys = getNewKeys(catalog.get().getTable(changes.tableId()), changes);
+        if (!newKeys.isEmpty()) {
+            keysByTable.computeIfAbsent(changes.tableId(), _ -> new HashSet<>()).addAll(newKeys);
+        }
+    }
+
+    private static Set<Bytes> getNewKeys(TableDefinition table, TableChanges changes) {
+        Set<Bytes> keys = new LinkedHashSet<>();
+        if (WriteExpansion.hasChosenKeys(table)) {
+            for (RowChange change : changes.changes()) {
+                if (change.oldRow() == null) {
+                    keys.add(change.key());
+                }
+            }
+        }
+        return keys;
+    }
+}

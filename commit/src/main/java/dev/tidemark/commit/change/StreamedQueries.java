@@ -1,0 +1,104 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link StreamedQuery}s of one transaction, in order, and the timestamp at which their results hold. Not thread-safe. */
+final class StreamedQueries {
+    /** Further queries retain only their reads, so that a read-only transaction can run any number of them. */
+    private static final long MAX_RETAINED_BYTES = 16 << 20;
+
+    private static final int QUERY_OVERHEAD_BYTES = 1024;
+
+    private final List<StreamedQuery> queries = new ArrayList<>(0);
+    private long retainedBytes;
+    private long validatedTimestamp;
+    /** The changes of each statement at {@link #validatedTimestamp}, while the transaction is at a later one. */
+    private @Nullable List<List<TableChanges>> validatedChanges;
+
+    /** Adds a query that sees {@code statementCount} statements. Without {@code plan}, its reads must not change at all. */
+    StreamedQuery add(int statementCount, @Nullable ExecutablePlan plan, StatementContext context) {
+        retainedBytes += QUERY_OVERHEAD_BYTES + context.parameters().getEncoded().length;
+        if (plan != null && retainedBytes <= MAX_RETAINED_BYTES) {
+            queries.add(new StreamedQuery(statementCount, plan, context));
+        } else if (queries.isEmpty()
+                || queries.getLast().hasPlan()
+                || queries.getLast().getStatementIndex() != statementCount) {
+            queries.add(new StreamedQuery(statementCount, null, StatementContext.EMPTY));
+        }
+        return queries.getLast();
+    }
+
+    /** Returns whether a query sees the statement at {@code statementIndex}. */
+    boolean hasQueryAfter(int statementIndex) {
+        return !queries.isEmpty() && queries.getLast().getStatementIndex() > statementIndex;
+    }
+
+    ReadSet collectReads() {
+        ReadSet reads = new ReadSet();
+        queries.stream().filter(query -> !query.isAbandoned()).forEach(query -> reads.addAll(query.getReads()));
+        return reads;
+    }
+
+    boolean isEmpty() {
+        return queries.isEmpty();
+    }
+
+    /** Notes the state of {@code statements} at {@code timestamp}, which they are about to leave. */
+    void beginCatchUp(List<LiveStatement> statements, long timestamp) {
+        if (!queries.isEmpty() && validatedChanges == null) {
+            validatedTimestamp = timestamp;
+            validatedChanges = listChanges(statements);
+        }
+    }
+
+    boolean isCatchingUp() {
+        return validatedChanges != null;
+    }
+
+    /** Returns whether every result holds at {@code timestamp}, at which the statements that the queries see are evaluated. */
+    boolean finishCatchUp(List<LiveStatement> statements, long timestamp, Catalog catalog, TransactionHost host) {
+        List<List<TableChanges>> previousChanges = validatedChanges;
+        validatedChanges = null;
+        if (previousChanges == null) {
+            return true;
+        }
+        // With many queries, one read of the merged changes usually replaces one for each.
+        if (queries.size() > 1
+                && queries.stream().noneMatch(StreamedQuery::hasDataflow)
+                && previousChanges.equals(listChanges(statements))
+                && !collectReads().hasChanges(host.getSource(), validatedTimestamp, timestamp)) {
+            return true;
+        }
+        Overlay previous = new Overlay();
+        Overlay current = new Overlay();
+        int index = 0;
+        for (StreamedQuery query : queries) {
+            for (; index < query.getStatementIndex(); index++) {
+                LiveStatement statement = statements.get(index);
+                previous.applyStatement(index, statement, previousChanges.get(index));
+                current.applyStatement(index, statement, statement.getVisibleChanges());
+            }
+            DataSource committed = new ValidatedSource(host.getSource(), catalog, query.getReads());
+            DataSource source = new OverlaySource(committed, catalog, timestamp, current, previous);
+            if (!query.isAbandoned() && !query.advanceTimestamp(source, validatedTimestamp, timestamp, host)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void close() {
+        queries.forEach(StreamedQuery::close);
+    }
+
+    private List<List<TableChanges>> listChanges(List<LiveStatement> statements) {
+        return statements.subList(0, queries.getLast().getStatementIndex()).stream()
+                .map(LiveStatement::getVisibleChanges)
+                .toList();
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query of a transaction that ran once, without keeping its rows or any state, as a query outside a transaction does. It gets a
+ * dataflow only if what it read changes before the commit. Not thread-safe.
+ */
+public final class StreamedQuery {
+    private final int statementIndex;
+    /** Null if only the reads are retained, so that any change to them is a conflict. */
+    private final @Nullable ExecutablePlan plan;
+
+    private final StatementContext context;
+    private final ReadSet reads = new ReadSet();
+    private ResultDigest digest = ResultDigest.EMPTY;
+    private @Nullable ReceivedResult received;
+    private @Nullable LiveStatement statement;
+    private boolean abandoned;
+
+    /** The query sees the first {@code statementIndex} statements of its transaction. */
+    StreamedQuery(int statementIndex, @Nullable ExecutablePlan plan, StatementContext context) {
+        this.statementIndex = statementIndex;
+        this.plan = plan;
+        this.context = context;
+    }
+
+    /** Notes a batch of the result before it is sorted, or with null the end of the result. */
+    public void recordBatch(@Nullable List<Update> batch) {
+        if (!needsDigest()) {
+            return;
+        }
+        if (batch == null) {
+            received = new ReceivedResult(digest, null, statementIndex);
+        } else {
+            digest = digest.addRows(batch);
+        }
+    }
+
+    /** Notes that the data made the query fail. */
+    public void recordError(SqlError error) {
+        received = new ReceivedResult(null, error, statementIndex);
+    }
+
+    /** Exempts the query from validation, because a timeout or a resource error ended it before it returned a row. */
+    public void abandon() {
+        abandoned = plan != null;
+    }
+
+    public boolean hasPlan() {
+        return plan != null;
+    }
+
+    int getStatementIndex() {
+        return statementIndex;
+    }
+
+    boolean isAbandoned() {
+        return abandoned;
+    }
+
+    boolean hasDataflow() {
+        return statement != null;
+    }
+
+    ReadSet getReads() {
+        return reads;
+    }
+
+    /** Returns whether the result at {@code timestamp} is still that at {@code previousTimestamp}. */
+    boolean advanceTimestamp(DataSource source, long previousTimestamp, long timestamp, TransactionHost host) {
+        if (statement == null && !reads.hasChanges(source, previousTimestamp, timestamp)) {
+            return true;
+        }
+        if (plan == null || (needsDigest() && received == null)) {
+            return false;
+        }
+        if (statement == null) {
+            statement = LiveStatement.create(plan, context, null);
+            statement.setSource(source);
+            if (needsDigest()) {
+                statement.setReceived(received);
+                statement.hydrate(timestamp, host, LiveStatement.ChangeListener.NONE, () -> {});
+                return statement.givesReceivedResult(statement.findDataflowError());
+            }
+            // A resumed dataflow yields only the changes of the rows and errors, so the expected result is empty.
+            statement.setReceived(new ReceivedResult(ResultDigest.EMPTY, null, statementIndex));
+            statement.resume(previousTimestamp, host);
+        }
+        statement.setSource(source);
+        statement.advanceTimestamp(timestamp, LiveStatement.ChangeListener.NONE);
+        return statement.givesReceivedResult(statement.findDataflowError());
+    }
+
+    void close() {
+        if (statement != null) {
+            statement.close();
+        }
+    }
+
+    private boolean needsDigest() {
+        return plan != null && !plan.getDataflow().isStateless();
+    }
+}
