@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.dataflow.source.ReadSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.Updates;
@@ -118,6 +119,9 @@ final class SimulatedStore {
                 }
             }
         });
+        if (request.spec().reduction() instanceof ReadSpec.Columns columns) {
+            updates.replaceAll(update -> new Update(columns.projectRow(update.row()), update.diff()));
+        }
         return Updates.accumulate(request.spec(), updates);
     }
 
