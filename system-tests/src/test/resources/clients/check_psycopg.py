@@ -48,7 +48,7 @@ class PsycopgTest(unittest.TestCase):
             connection.commit()
             with self.assertRaises(psycopg.errors.ActiveSqlTransaction) as refusal:
                 connection.execute("UPDATE items SET name = 'a'")
-            self.assertIn("autocommit", refusal.exception.diag.message_hint)
+            self.assertIn("atomic", refusal.exception.diag.message_hint)
             connection.rollback()
             self.assertEqual(connection.execute("SELECT id, name FROM items").fetchall(), [(1, None)])
 

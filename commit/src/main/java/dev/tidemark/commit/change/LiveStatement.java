@@ -46,8 +46,8 @@ public final class LiveStatement implements AutoCloseable {
     private @Nullable Effect fixedEffect;
     private @Nullable SqlError fixedError;
     private @Nullable ReceivedResult received;
-    /** The hashes of the result rows. Present only if the client receives them before the commit. */
-    private @Nullable ResultDigest rowDigest;
+    /** Present only if the client receives the result before the commit. */
+    private @Nullable ResultHasher hasher;
     /** What the first evaluation read of system relations, which are not validated. */
     private @Nullable Map<Row, List<Row>> systemRows;
 
@@ -98,7 +98,7 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Makes the evaluations from the next one on compute a digest, so that {@link #markReceived} includes the result. */
     public void enableDigest() {
-        rowDigest = readsTables() ? ResultDigest.EMPTY : null;
+        hasher = readsTables() ? new ResultHasher(Objects.requireNonNull(plan).getPlan()) : null;
     }
 
     /** Requires the current result of a write that succeeds at every later timestamp. */
@@ -301,7 +301,9 @@ public final class LiveStatement implements AutoCloseable {
         hasCorrections = false;
         insertsKeys = false;
         rowCount = 0;
-        rowDigest = rowDigest == null ? null : ResultDigest.EMPTY;
+        if (hasher != null) {
+            enableDigest();
+        }
         rows = new ResultRows();
         changes = null;
     }
@@ -374,8 +376,8 @@ public final class LiveStatement implements AutoCloseable {
     }
 
     private void addResultRow(Row row, long diff) {
-        if (rowDigest != null) {
-            rowDigest = rowDigest.addRow(row, diff);
+        if (hasher != null) {
+            hasher.addRow(row, diff);
         }
         if (!isDiscarded()) {
             rows.add(row, diff);
@@ -383,7 +385,7 @@ public final class LiveStatement implements AutoCloseable {
     }
 
     private @Nullable ResultDigest getDigest() {
-        return rowDigest == null ? null : rowDigest.withRowCount(rowCount);
+        return hasher == null ? null : hasher.computeDigest(rowCount);
     }
 
     private void closeDataflow() {

@@ -28,12 +28,6 @@ public record ResultDigest(long rowCount, long highSum, long lowSum) {
         return new ResultDigest(rowCount, highSum + diff * hash.getLong(), lowSum + diff * hash.getLong());
     }
 
-    /** Returns the digest with the rows of a query, each of which counts toward the row count. */
-    ResultDigest addRows(List<Update> rows) {
-        ResultDigest added = compute(rows.stream().mapToLong(Update::diff).sum(), rows);
-        return new ResultDigest(rowCount + added.rowCount, highSum + added.highSum, lowSum + added.lowSum);
-    }
-
     ResultDigest withRowCount(long newRowCount) {
         return new ResultDigest(newRowCount, highSum, lowSum);
     }

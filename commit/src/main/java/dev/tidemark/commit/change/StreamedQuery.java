@@ -18,7 +18,10 @@ public final class StreamedQuery {
 
     private final StatementContext context;
     private final ReadSet reads = new ReadSet();
-    private ResultDigest digest = ResultDigest.EMPTY;
+    /** Present until the end of a result that needs a digest. */
+    private @Nullable ResultHasher hasher;
+
+    private long rowCount;
     private @Nullable ReceivedResult received;
     private @Nullable LiveStatement statement;
     private boolean abandoned;
@@ -28,17 +31,22 @@ public final class StreamedQuery {
         this.statementIndex = statementIndex;
         this.plan = plan;
         this.context = context;
+        hasher = plan != null && needsDigest() ? new ResultHasher(plan.getPlan()) : null;
     }
 
     /** Notes a batch of the result before it is sorted, or with null the end of the result. */
     public void recordBatch(@Nullable List<Update> batch) {
-        if (!needsDigest()) {
+        if (hasher == null) {
             return;
         }
         if (batch == null) {
-            received = new ReceivedResult(digest, null, statementIndex);
-        } else {
-            digest = digest.addRows(batch);
+            received = new ReceivedResult(hasher.computeDigest(rowCount), null, statementIndex);
+            hasher = null;
+            return;
+        }
+        for (Update update : batch) {
+            hasher.addRow(update.row(), update.diff());
+            rowCount += update.diff();
         }
     }
 
@@ -103,7 +111,8 @@ public final class StreamedQuery {
         }
     }
 
+    /** Returns whether validation must evaluate the query again, because the changes of its inputs do not tell enough. */
     private boolean needsDigest() {
-        return plan != null && !plan.getDataflow().isStateless();
+        return plan != null && (!plan.getDataflow().isStateless() || ResultHasher.hasHiddenSortKeys(plan.getPlan()));
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.dataflow.source.ReadSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.Updates;
@@ -16,6 +15,7 @@ import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.sql.catalog.Catalog;

@@ -25,8 +25,10 @@ class AtomicTransactionTest extends ProtocolFixture {
     @BeforeAll
     void createViews() {
         try (var session = connect(1)) {
-            assertThat(session.runQuery("CREATE MATERIALIZED VIEW totals AS SELECT count(*) AS n, sum(v) AS total FROM t;"
-                            + "CREATE MATERIALIZED VIEW pairs AS SELECT a.id, b.id AS other FROM t a JOIN t b ON b.id = a.v"))
+            assertThat(
+                            session.runQuery(
+                                    "CREATE MATERIALIZED VIEW totals AS SELECT count(*) AS n, sum(v) AS total FROM t;"
+                                            + "CREATE MATERIALIZED VIEW pairs AS SELECT a.id, b.id AS other FROM t a JOIN t b ON b.id = a.v"))
                     .doesNotContain("E(");
         }
     }
@@ -40,7 +42,7 @@ class AtomicTransactionTest extends ProtocolFixture {
     void answersFromSnapshotAndOwnWrites() {
         assertThat(client.runQuery("BEGIN;" + INCREMENT)).isEqualTo("C(BEGIN) C(UPDATE 1) Z(T)");
         assertThat(client.runQuery("INSERT INTO t SELECT id + 1, v - 1 FROM t RETURNING id, v"))
-                .isEqualTo("D(1,0) C(INSERT 0 1) Z(T)");
+                .isEqualTo("T D(1,0) C(INSERT 0 1) Z(T)");
         assertThat(client.queryRow("SELECT * FROM totals")).isEqualTo("2,1");
         assertThat(client.queryRow("SELECT string_agg(id || '>' || other, ' ' ORDER BY id) FROM pairs"))
                 .isEqualTo("0>1 1>0");
@@ -71,6 +73,9 @@ class AtomicTransactionTest extends ProtocolFixture {
             SELECT max(id) FROM t                               | INSERT INTO t VALUES (-1, 0) | -1=0 0=1
             SELECT max(id) FROM t                               | INSERT INTO t VALUES (1, 0) | aborted
             SELECT id FROM t ORDER BY v LIMIT 1                 | UPDATE t SET v = v + 5      | 0=6
+            SELECT id FROM t ORDER BY v LIMIT 1                 | INSERT INTO t VALUES (1, -1) | aborted
+            INSERT INTO t VALUES (1, 2); SELECT id FROM t ORDER BY v | UPDATE t SET v = 1     | 0=2 1=2
+            INSERT INTO t VALUES (1, 2); SELECT id FROM t ORDER BY v | UPDATE t SET v = 3     | aborted
             SELECT n FROM totals                                | UPDATE t SET v = v + 5      | 0=6
             SELECT total FROM totals                            | UPDATE t SET v = v + 5      | aborted
             SELECT * FROM pairs                                 | INSERT INTO t VALUES (1, 9) | 0=1 1=9
@@ -102,7 +107,7 @@ class AtomicTransactionTest extends ProtocolFixture {
             SELECT 1 / v FROM t                           | UPDATE t SET v = 5          | false
             SELECT 1 / v FROM t ORDER BY v LIMIT 1        | INSERT INTO t VALUES (1, 1) | true
             SELECT pg_sleep(5), v FROM t                  | UPDATE t SET v = 5          | true
-            UPDATE t SET v = 1 WHERE pg_sleep(5) IS NULL  | UPDATE t SET v = 5          | true
+            UPDATE t SET v = 1 WHERE pg_sleep(5)::text = '' | UPDATE t SET v = 5          | true
             """)
     void validatesErrorsThatDependOnData(String failing, String concurrentStatement, boolean commits) {
         client.runQuery("BEGIN; SAVEPOINT s");
@@ -161,8 +166,7 @@ class AtomicTransactionTest extends ProtocolFixture {
         assertThat(readTable()).isEqualTo("0=0");
         observer.runQuery("UPDATE t SET v = 5");
 
-        assertThat(client.runPipeline(formatInsert(1)))
-                .isEqualTo(column.equals("id") ? "C(INSERT 0 1) Z(I)" : ABORTED);
+        assertThat(client.runPipeline(formatInsert(1))).isEqualTo(column.equals("id") ? "C(INSERT 0 1) Z(I)" : ABORTED);
         assertThat(readTable()).isEqualTo(expected);
     }
 
