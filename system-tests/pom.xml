@@ -59,6 +59,10 @@
           <systemPropertyVariables>
             <tidemark.home>${maven.multiModuleProjectDirectory}</tidemark.home>
           </systemPropertyVariables>
+          <environmentVariables>
+            <!-- The nodes of test clusters validate every rewrite of a plan. -->
+            <TIDEMARK_JAVA_OPTIONS>-ea:dev.tidemark...</TIDEMARK_JAVA_OPTIONS>
+          </environmentVariables>
         </configuration>
       </plugin>
     </plugins>

@@ -9,6 +9,7 @@ import dev.tidemark.sql.optimizer.CorrelatedAccess;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.PlanValidator;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.view.AggregateLayout;
 import dev.tidemark.sql.view.ExtremeLookups;
@@ -70,9 +71,10 @@ public final class NodeCompiler {
                         .toList());
             case Plan.Join join -> compileJoin(join, keyColumns, constant);
             case Plan.Aggregate aggregate -> makeResumable(plan, compileAggregate(aggregate, keyColumns, input));
+            case Plan.TopK topK when topK.isSort() -> new SortNode(input.get(), topK.order());
             case Plan.TopK topK ->
                 PlanRewrites.pushTopKToScan(topK) instanceof Plan pushed
-                        ? compile(pushed, keyColumns, constant)
+                        ? compileRewrite(plan, pushed, keyColumns, constant)
                         : makeResumable(plan, new TopKCompiler(this, catalog, topK).compile(keyColumns, input));
             case Plan.ViewScan scan -> {
                 ViewFragment fragment = catalog.getFragment(scan.fragmentId());
@@ -80,6 +82,11 @@ public final class NodeCompiler {
                 yield fragment.layout() == null ? node : makeResumable(plan, node);
             }
         };
+    }
+
+    private Node compileRewrite(Plan original, Plan rewritten, List<Integer> keyColumns, boolean constant) {
+        assert PlanValidator.validateRewrite(original, rewritten);
+        return compile(rewritten, keyColumns, constant);
     }
 
     private Node compileProject(Plan.Project project, List<Integer> keyColumns, Node input) {
@@ -129,11 +136,11 @@ public final class NodeCompiler {
 
     private Node compileJoin(Plan.Join join, List<Integer> keyColumns, boolean constant) {
         if (join.kind() == Plan.JoinKind.FULL) {
-            return compile(PlanRewrites.expandFullJoin(join), keyColumns, constant);
+            return compileRewrite(join, PlanRewrites.expandFullJoin(join), keyColumns, constant);
         }
         if (!keyColumns.isEmpty()
                 && keyColumns.getFirst() >= join.left().types().size()) {
-            return compile(PlanRewrites.commuteInnerJoin(join), keyColumns, constant);
+            return compileRewrite(join, PlanRewrites.commuteInnerJoin(join), keyColumns, constant);
         }
         return compileJoinOver(join, constant).apply(compile(join.left(), keyColumns, constant));
     }
@@ -198,7 +205,7 @@ public final class NodeCompiler {
         }
         if (aggregate.keys().isEmpty()
                 && !ExtremeLookups.listExtremes(aggregate).isEmpty()) {
-            return compile(ExtremeLookups.replaceExtremes(aggregate, rest -> rest));
+            return compileRewrite(aggregate, ExtremeLookups.replaceExtremes(aggregate, rest -> rest), List.of(), false);
         }
         List<Expression> keys = input.substituteAll(layout.keys());
         List<Integer> scanColumns =

@@ -43,11 +43,11 @@ public final class PlanAnalysis {
 
     /** Returns whether two evaluations at one timestamp yield the same rows. */
     private static boolean isRepeatable(Plan plan) {
-        return !Plans.containsNode(plan, node -> switch (node) {
-            case Plan.Ordinal _, Plan.Input _, Plan.SystemScan _ -> true;
-            case Plan.TopK topK -> topK.order().isEmpty() && topK.groupColumns().isEmpty();
-            default -> false;
-        });
+        return !Plans.containsNode(
+                plan,
+                node -> node instanceof Plan.Input
+                        || node instanceof Plan.SystemScan
+                        || Plans.dependsOnArrivalOrder(node));
     }
 
     /** Returns whether the changes of {@code plan} follow from those of its tables and from look-ups by index. */

@@ -1,6 +1,8 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
@@ -17,14 +19,36 @@ import org.jspecify.annotations.Nullable;
 public final class PlanRewrites {
     private PlanRewrites() {}
 
-    /** A full join is the left join plus the right rows without a match. */
-    static Plan expandFullJoin(Plan.Join join) {
+    /** A full join is the left join plus the right rows without a match. Both evaluate both inputs, and must see the same rows. */
+    static Plan expandFullJoin(Plan.Join fullJoin) {
+        Plan.Join join = (Plan.Join) Plans.mapInputs(fullJoin, PlanRewrites::makeRepeatable);
         List<Expression> padded = new ArrayList<>();
         join.left().types().forEach(type -> padded.add(new Expression.Constant(null, type)));
         padded.addAll(LinearPlan.createColumns(join.right().types()));
         return new Plan.Union(List.of(
                 new Plan.Join(Plan.JoinKind.LEFT, join.left(), join.right(), join.keys(), join.residual()),
                 new Plan.Project(swapInputs(join, Plan.JoinKind.ANTI), padded)));
+    }
+
+    /** Orders each LIMIT that would take the rows that arrive first. Constant rows always arrive in the same order. */
+    private static Plan makeRepeatable(Plan plan) {
+        if (PlanAnalysis.isConstant(plan) || plan instanceof Plan.ViewScan) {
+            return plan;
+        }
+        Plan mapped = Plans.mapInputs(plan, PlanRewrites::makeRepeatable);
+        if (!Plans.dependsOnArrivalOrder(mapped)) {
+            return mapped;
+        }
+        if (!(mapped instanceof Plan.TopK topK)) {
+            throw SqlException.createUnsupported(
+                    "a full join of rows that uuidv7() numbers, or of a volatile view that an earlier release created,");
+        }
+        return new Plan.TopK(
+                topK.input(),
+                List.of(),
+                RowOrder.appendColumns(List.of(), PlanAnalysis.listColumns(topK)),
+                topK.limit(),
+                topK.offset());
     }
 
     /** Returns an inner join with the same output, whose right input is evaluated first. */
@@ -59,9 +83,13 @@ public final class PlanRewrites {
         UnaryOperator<Integer> toSource =
                 column -> Expressions.findColumn(input.outputs().get(column));
         List<Integer> groupColumns = topK.groupColumns().stream().map(toSource).toList();
-        List<SortKey> order = topK.order().stream()
-                .map(key -> new SortKey(toSource.apply(key.column()), key.descending(), key.nullsFirst()))
+        List<SortKey> varyingOrder = topK.order().stream()
+                .filter(key -> !(input.outputs().get(key.column()) instanceof Expression.Constant))
                 .toList();
+        List<SortKey> order = (varyingOrder.isEmpty() ? topK.order() : varyingOrder)
+                .stream()
+                        .map(key -> new SortKey(toSource.apply(key.column()), key.descending(), key.nullsFirst()))
+                        .toList();
         if (topK.input() instanceof Plan.Scan
                 || groupColumns.contains(-1)
                 || order.stream().anyMatch(key -> key.column() < 0)) {

@@ -98,6 +98,7 @@ final class TopKCompiler {
         return switch (plan) {
             case Plan.Filter filter -> filter.input();
             case Plan.Project project -> project.input();
+            case Plan.FlatMap flatMap -> flatMap.input();
             case Plan.Join join when join.kind() != Plan.JoinKind.FULL -> join.left();
             default -> null;
         };
@@ -131,6 +132,7 @@ final class TopKCompiler {
         int inputWidth = input.types().size();
         UnaryOperator<Node> operator = switch (plan) {
             case Plan.Join join -> compiler.compileJoinOver(join, false);
+            case Plan.FlatMap flatMap -> node -> new FlatMapNode(node, flatMap);
             case Plan.Project project -> node -> new ProjectNode(node, project.expressions(), inputWidth);
             default -> node -> new FilterNode(node, ((Plan.Filter) plan).predicate(), inputWidth);
         };

@@ -14,7 +14,6 @@ import dev.tidemark.sql.view.LinearPlan;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** Chooses how a {@link Plan.ViewScan} is executed. */
 final class ViewScanCompiler {
@@ -131,10 +130,7 @@ final class ViewScanCompiler {
         List<Expression> expressions = new ArrayList<>();
         Plans.visitNodes(
                 rows instanceof Plan.Project project ? project.input() : rows,
-                node -> Plans.mapNode(node, UnaryOperator.identity(), expression -> {
-                    expressions.add(expression);
-                    return expression;
-                }));
+                node -> expressions.addAll(Plans.listOwnExpressions(node)));
         return expressions.stream().anyMatch(LinearPlan::canFail);
     }
 }

@@ -14,6 +14,7 @@ import dev.tidemark.sql.logical.Decorrelator;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.RowOrders;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -33,10 +34,15 @@ public final class BindContext {
     private final Functions functions;
     private final List<SqlType> parameterTypes;
     private final Set<Integer> dependencyIds = new TreeSet<>();
+
     private final List<Relation.Scan> namedScans = new ArrayList<>();
     private final BitSet referencedColumnIds = new BitSet();
-    private int nextCallSite;
+    
     private boolean readsObjectNames;
+
+    private final VolatileCalls volatileCalls = new VolatileCalls();
+    private final RowOrders rowOrders = new RowOrders(planning);
+
 
     /** The elements of {@code parameterTypes} that are unknown are inferred from their uses. */
     public BindContext(Catalog catalog, SystemCatalog systemCatalog, List<SqlType> parameterTypes) {
@@ -71,6 +77,7 @@ public final class BindContext {
         return dependencyIds;
     }
 
+
     /** Returns the positions of the table columns that the statement has named so far, for each of {@link #getDependencyIds}. */
     public Map<Integer, Set<Integer>> getNamedColumns() {
         Map<Integer, Set<Integer>> positionsByRelation = new TreeMap<>();
@@ -102,10 +109,9 @@ public final class BindContext {
         return !dependencyIds.isEmpty() || readsObjectNames;
     }
 
-    /** Numbers the volatile calls of a view apart from those of other views and of the statements that read it. */
-    public void reserveCallSites(int viewId) {
-        nextCallSite = viewId << Short.SIZE;
-    }
+    
+
+
 
     SystemCatalog getSystemCatalog() {
         return systemCatalog;
@@ -119,8 +125,12 @@ public final class BindContext {
         return functions;
     }
 
-    int allocateCallSite() {
-        return nextCallSite++;
+    VolatileCalls getVolatileCalls() {
+        return volatileCalls;
+    }
+
+    RowOrders getRowOrders() {
+        return rowOrders;
     }
 
     Expression createParameter(int index) {

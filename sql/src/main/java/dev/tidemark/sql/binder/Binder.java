@@ -12,7 +12,12 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Casts;
 import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.Repeatability;
+import dev.tidemark.sql.logical.RowOrders;
+import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
@@ -39,6 +44,9 @@ public final class Binder {
     /** Binds a top-level query. No output is of type unknown. */
     public BoundQuery bindQuery(QueryNode node) {
         BoundQuery query = new QueryBinder(context).bindQuery(node, Scope.EMPTY);
+        if (RowOrders.getKind(query.relation()) == RowOrders.Kind.SORTED) {
+            query = query.withInputOrder(context);
+        }
         return new BoundQuery(
                 query.relation(),
                 query.names(),
@@ -55,6 +63,16 @@ public final class Binder {
         List<String> names = FromBinder.renameColumns(query.names(), columnNames);
         RelationNames.checkDistinctColumns(names);
         return new BoundQuery(query.relation(), names, query.outputs(), query.order());
+    }
+
+    /** Returns the plan to store for a view over {@code query}. That of a plain view ends in a sort if the query has an order, for its readers to follow. */
+    public Plan planView(BoundQuery query, boolean isMaterialized) {
+        Relation relation = isMaterialized
+                ? query.relation()
+                : context.getRowOrders()
+                        .sortRows(query.moveOrderToRelation(context).relation());
+        return new Optimizer(context.getPlanning())
+                .createPlan(Repeatability.orderLimits(context.getPlanning(), relation), query.outputs());
     }
 
     public BoundWrite bindInsert(DataStatement.Insert insert) {
@@ -92,7 +110,9 @@ public final class Binder {
     public Expression bindScalar(ExpressionNode node, SqlType type, String construct) {
         ExpressionBinder binder = new ExpressionBinder(context, Scope.EMPTY, Clause.createScalarClause(construct));
         return Expressions.seedVolatileCalls(
-                binder.coerceArgument(binder.bind(node), type, construct), context::allocateCallSite, List.of());
+                binder.coerceArgument(binder.bind(node), type, construct),
+                context.getVolatileCalls()::allocateCallSite,
+                List.of());
     }
 
     /** Binds a text that the statement evaluates twice, and that therefore must not be volatile. */

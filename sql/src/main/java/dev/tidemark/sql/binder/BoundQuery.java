@@ -1,13 +1,19 @@
 package dev.tidemark.sql.binder;
 
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
-/** A query whose {@code outputs} and {@code order} are expressions over {@code relation}. An output may still be of type unknown, for its consumer to resolve. */
+/** A query whose {@code outputs} and {@code order} are expressions over {@code relation}. An output may still be of type unknown, for its consumer to resolve. Without an {@code order}, the rows have that of {@code relation}. */
 public record BoundQuery(
         Relation relation, List<String> names, List<Expression> outputs, List<AggregateCall.Ordering> order) {
     static BoundQuery of(Projection projection, List<String> names) {
@@ -17,5 +23,48 @@ public record BoundQuery(
     /** Returns the relation with a column for each output. */
     public Projection materialize(BindContext context) {
         return context.getPlanning().materialize(relation, Relations.mapAll(outputs, context::resolveUnknown));
+    }
+
+    static BoundQuery of(Relation relation) {
+        return new BoundQuery(relation, List.of(), List.of(), List.of());
+    }
+
+    /** Returns the same query with its order as part of the relation, where an enclosing query can find it. */
+    BoundQuery moveOrderToRelation(BindContext context) {
+        if (order.isEmpty()) {
+            return this;
+        }
+        Projection keys = context.getPlanning().materialize(relation, Relations.getSortKeys(order));
+        Iterator<Column> columns = keys.columns().iterator();
+        return new BoundQuery(
+                new Relation.Sort(keys.relation(), Relations.mapOrder(order, _ -> columns.next())),
+                names,
+                outputs,
+                List.of());
+    }
+
+    /** Returns the same query, with the order of its relation if it has none of its own. */
+    BoundQuery withInputOrder(BindContext context) {
+        if (!order.isEmpty()) {
+            return this;
+        }
+        RowOrders.Ordered rows = context.getRowOrders().deriveOrder(relation);
+        return new BoundQuery(rows.relation(), names, outputs, rows.order());
+    }
+
+    /** Returns every id that the query defines or reads. */
+    BitSet collectAllIds() {
+        BitSet ids = Relations.collectAllIds(relation);
+        ids.or(ColumnSets.collectIds(Relations.concat(outputs, Relations.getSortKeys(order))));
+        return ids;
+    }
+
+    /** {@code mapper} must map a column to a column. */
+    BoundQuery mapExpressions(UnaryOperator<Expression> mapper) {
+        return new BoundQuery(
+                Relations.mapExpressions(relation, mapper),
+                names,
+                Relations.mapAll(outputs, mapper),
+                Relations.mapOrder(order, mapper));
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a call of a scalar function, aggregate, set-returning function or macro. */
 final class CallBinder {
-    private static final Set<String> ORDERED_AGGREGATES = Set.of("string_agg", "array_agg");
+
     private static final Set<String> GROUPING_KEYWORDS = Set.of("rollup", "cube", "grouping");
 
     private final ExpressionBinder binder;
@@ -52,7 +52,7 @@ final class CallBinder {
         if (name.equals("set_config")) {
             throw SqlException.createUnsupported("set_config other than as a column of a SELECT without clauses");
         }
-        List<Expression> arguments = binder.bindAll(call.arguments());
+        List<Expression> arguments = new WholeRows(binder).bindArguments(call);
         Expression result = expandMacro(call.name(), arguments);
         if (result == null) {
             result = bindFunction(isBuiltIn ? name : call.name().toString(), arguments);
@@ -123,9 +123,11 @@ final class CallBinder {
             throw new SqlException(
                     SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
         }
-        ExpressionBinder inputBinder = new ExpressionBinder(
-                context, binder.getScope(), new Clause(clause.name(), clause.deferred(), false, null));
-        List<Expression> arguments = inputBinder.bindAll(call.arguments());
+        // The subqueries of the operands belong to the same query as the aggregate, which is not known yet.
+        DeferredColumns deferred = new DeferredColumns(context);
+        ExpressionBinder inputBinder =
+                new ExpressionBinder(context, binder.getScope(), Clause.createRowClause(clause.name(), deferred));
+        List<Expression> arguments = new WholeRows(inputBinder).bindArguments(call);
         ResolvedCall resolved =
                 context.getFunctions().resolveAggregate(call.name().name(), arguments);
         List<AggregateCall.Ordering> order = inputBinder.bindOrder(call.order());
@@ -136,26 +138,20 @@ final class CallBinder {
         }
         Expression filter = call.filter() == null ? null : inputBinder.bindCondition(call.filter(), "FILTER");
         SqlType type = resolved.types().getFirst();
-        Grouping grouping = findGrouping(
-                new AggregateCall(resolved.function(), resolved.arguments(), call.distinct(), filter, type, order)
-                        .getOperands());
-        if (!ORDERED_AGGREGATES.contains(resolved.function())) {
-            order = List.of();
-        } else if (order.isEmpty() && !call.distinct()) {
-            order = grouping.getInputOrder();
-        }
-        return grouping.addAggregate(
-                new AggregateCall(resolved.function(), resolved.arguments(), call.distinct(), filter, type, order));
-    }
-
-    private Grouping findGrouping(List<Expression> operands) {
-        DeferredColumns deferred = clause.deferred();
-        boolean hasSubquery = deferred != null && operands.stream().anyMatch(deferred::isReadBy);
-        Grouping grouping =
-                binder.getScope().findGrouping(hasSubquery ? new BitSet() : ColumnSets.collectIds(operands));
+        AggregateCall aggregate = new AggregateCall(
+                resolved.function(),
+                resolved.arguments(),
+                call.distinct(),
+                filter,
+                type,
+                AggregateCall.isOrdered(resolved.function()) ? order : List.of());
+        BitSet readIds = ColumnSets.collectIds(Relations.concat(aggregate.getOperands(), Relations.getSortKeys(order)));
+        readIds.or(deferred.collectPendingIds());
+        Grouping grouping = binder.getScope().findGrouping(readIds);
         if (grouping == null) {
             throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clause.name());
         }
-        return grouping;
+        grouping.getDeferred().addAll(deferred);
+        return grouping.addAggregate(aggregate);
     }
 }

@@ -5,21 +5,16 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Expresses the JSON aggregates by {@code array_agg}, a whole row in JSON by its columns, and named arguments by positional ones. */
+/** Expresses the JSON aggregates by {@code array_agg}, and named arguments by positional ones. */
 final class CallRewrites {
     private static final List<String> INTERVAL_PARAMETERS =
             List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
-
-    private static final Set<String> WHOLE_ROW_FUNCTIONS =
-            Set.of("row_to_json", "to_json", "to_jsonb", "json_agg", "jsonb_agg");
 
     private CallRewrites() {}
 
@@ -29,15 +24,16 @@ final class CallRewrites {
             return orderNamedArguments(call);
         }
         String name = call.name().name();
-        if (WHOLE_ROW_FUNCTIONS.contains(name)
-                && call.arguments().size() == 1
-                && scope.findWholeRow(call.arguments().getFirst()) instanceof List<Scope.Field> fields) {
-            return replaceWholeRow(call, fields);
-        }
+        boolean hasWholeRow = call.arguments().size() == 1
+                && scope.findWholeRow(call.arguments().getFirst()) != null;
+        List<ExpressionNode> elements = hasWholeRow
+                ? List.of(createCall(call, "to_jsonb", call.arguments().getFirst()))
+                : call.arguments();
         return switch (name) {
+            case "row_to_json" -> hasWholeRow ? copyCall(call, "to_json", call.arguments()) : null;
             case "json_object_agg" -> createCall(call, "to_json", copyCall(call, "jsonb_object_agg", call.arguments()));
-            case "jsonb_agg" -> createCall(call, "to_jsonb", collectValues(call, call.arguments()));
-            case "json_agg" -> createCall(call, "to_json", collectValues(call, call.arguments()));
+            case "jsonb_agg" -> createCall(call, "to_jsonb", collectValues(call, elements));
+            case "json_agg" -> createCall(call, "to_json", collectValues(call, elements));
             case "jsonb_object_agg" ->
                 createCall(
                         call,
@@ -50,22 +46,6 @@ final class CallRewrites {
                                         call.name().position()))));
             default -> null;
         };
-    }
-
-    private static ExpressionNode replaceWholeRow(ExpressionNode.Call call, List<Scope.Field> fields) {
-        int position = call.name().position();
-        List<ExpressionNode> members = new ArrayList<>();
-        for (Scope.Field field : fields) {
-            if (field.padded()) {
-                throw SqlException.createUnsupported("a whole-row reference to the nullable side of an outer join");
-            }
-            members.add(new ExpressionNode.Literal(field.name(), SqlType.TEXT));
-            members.add(new ExpressionNode.ColumnReference(field.relationName(), field.name(), position));
-        }
-        return copyCall(
-                call,
-                call.name().name().replace("row_", ""),
-                List.of(ExpressionNode.Call.of("jsonb_build_object", members, position)));
     }
 
     private static ExpressionNode createCall(ExpressionNode.Call original, String name, ExpressionNode argument) {

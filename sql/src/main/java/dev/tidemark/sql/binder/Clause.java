@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the name in error messages
  * @param deferred null if subqueries are not allowed
- * @param rowIdentity the columns that tell rows apart for volatile calls: none if there is one row, and null if a row number must do
+ * @param rowIdentity the columns that tell rows apart for volatile calls: none if there is one row, and null if {@link DeferredColumns} must derive them
  * @param windows null if window functions are not allowed
  */
 record Clause(
@@ -35,6 +35,11 @@ record Clause(
 
     static Clause createScalarClause(String name) {
         return new Clause(name, null, false, List.of());
+    }
+
+    /** Each result may be attached at another stage of the query, such as before or after its grouping. */
+    List<Expression> createRowIdentity() {
+        return rowIdentity != null ? rowIdentity : List.of(requireDeferred().addRowIdentity());
     }
 
     Windows requireWindows() {

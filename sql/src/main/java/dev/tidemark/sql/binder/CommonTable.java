@@ -30,12 +30,14 @@ final class CommonTable {
 
     FromBinder.Source bindDefinition() {
         if (definition == null) {
-            FromBinder.Source source = new FromBinder(context, definitionScope)
-                    .createSource(null, new QueryBinder(context).bindQuery(node.query(), definitionScope));
+            BoundQuery query = new QueryBinder(context).bindQuery(node.query(), definitionScope);
+            context.getVolatileCalls().cacheCalls(query);
+            FromBinder.Source source = new FromBinder(context, definitionScope).createSource(null, query);
             definition = FromBinder.applyAlias(
                     isShared
                             ? new FromBinder.Source(
-                                    Repeatability.breakAllTies(source.relation()), source.fields(), source.order())
+                                    Repeatability.breakAllTies(context.getPlanning(), source.relation()),
+                                    source.fields())
                             : source,
                     new FromNode.Alias(node.name(), node.columnNames()));
         }
@@ -49,10 +51,11 @@ final class CommonTable {
         }
         if (Repeatability.hasUnrepeatableNumbers(source.relation())) {
             throw SqlException.createUnsupported(
-                    "a second reference to a WITH query that applies a volatile function to the rows of a table");
+                    "a second reference to a WITH query that applies uuidv7() to ordered rows of a table");
         }
+        // If the copies could differ, the statement is bound again.
         Projection copy = context.getPlanning()
-                .copy(new Projection(
+                .renumberColumns(new Projection(
                         source.relation(),
                         source.fields().stream().map(Scope.Field::column).toList()));
         return new FromBinder.Source(

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -20,9 +19,11 @@ import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan.JoinKind;
 import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,16 +31,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Binds ON CONFLICT as a join of the proposed rows with the table: an anti join for DO NOTHING, and a left join for DO UPDATE. */
 final class ConflictBinder {
-    private static final SqlError REPEATED_KEY = SqlError.of(
-                    SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
-            .withHint(
-                    "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
+    private static final Expression NO_ROW = new Constant(null, SqlType.RECORD);
 
     private final PlanningContext planning;
+    private final RowOrders rowOrders;
     private final WriteTarget target;
     private final TableDefinition table;
     private final DataStatement.OnConflict node;
@@ -47,6 +45,7 @@ final class ConflictBinder {
 
     ConflictBinder(BindContext context, WriteTarget target, DataStatement.OnConflict node) {
         this.planning = context.getPlanning();
+        this.rowOrders = context.getRowOrders();
         this.target = target;
         this.table = target.getTable();
         this.node = node;
@@ -97,15 +96,31 @@ final class ConflictBinder {
                         Expressions.splitConjuncts(target.checkNewRow(proposed.columns(), Expressions.TRUE))),
                 proposed.columns());
         boolean mayRepeatKeys = !RelationProperties.hasExactlyOneRow(proposed.relation());
-        return node.assignments().isEmpty()
-                ? bindDoNothing(checked, mayRepeatKeys)
-                : bindDoUpdate(joinExistingRows(checked, mayRepeatKeys));
+        if (node.assignments().isEmpty()) {
+            return bindDoNothing(checked, mayRepeatKeys);
+        }
+        return mayRepeatKeys && (node.where() != null || mayChangeKey())
+                ? bindDoUpdateInOrder(checked)
+                : bindDoUpdate(mayRepeatKeys ? refuseRepeatedKeys(checked) : checked);
+    }
+
+    /** Proposed rows with a unique {@code number}, and the {@code order} in which they take effect. */
+    private record NumberedRows(Projection rows, Column number, List<AggregateCall.Ordering> order) {}
+
+    private NumberedRows numberRows(Projection proposed) {
+        Column number = planning.createColumn(SqlType.INT8);
+        RowOrders.Ordered rows = RowOrders.arrivesInOrder(proposed.relation())
+                ? new RowOrders.Ordered(proposed.relation(), Relations.createOrder(List.of(number)))
+                : rowOrders.deriveTotalOrder(proposed.relation());
+        return new NumberedRows(
+                new Projection(new Relation.Ordinal(rows.relation(), null, number), proposed.columns()),
+                number,
+                rows.order());
     }
 
     private BoundWrite bindDoNothing(Projection proposed, boolean mayRepeatKeys) {
-        Column rowNumber = planning.createColumn(SqlType.INT8);
-        Relation rows =
-                mayRepeatKeys ? new Relation.Ordinal(proposed.relation(), null, rowNumber) : proposed.relation();
+        NumberedRows numbered = mayRepeatKeys && !keys.isEmpty() ? numberRows(proposed) : null;
+        Relation rows = numbered == null ? proposed.relation() : numbered.rows().relation();
         for (List<Integer> key : keys) {
             Relation.Scan existing = planning.createScan(table);
             rows = new Relation.Join(
@@ -115,42 +130,47 @@ final class ConflictBinder {
                     EquiCondition.equateAll(selectColumns(proposed, key), existing.getColumns(key), false));
         }
         Projection inserted = new Projection(rows, proposed.columns());
-        if (mayRepeatKeys && !keys.isEmpty()) {
+        if (numbered != null) {
             inserted = keys.size() == 1
-                    ? keepFirstOfEachKey(inserted, rowNumber)
-                    : skipConflictsInOrder(inserted, rowNumber);
+                    ? keepFirstOfEachKey(inserted, numbered)
+                    : skipConflictsInOrder(inserted, numbered.order());
         }
         return target.finishWrite(inserted.relation(), null, WriteTarget.RowVersion.of(inserted.columns()), List.of());
     }
 
-    private Projection keepFirstOfEachKey(Projection rows, Column rowNumber) {
-        Projection groups = groupByKey(rows, rowNumber);
+    private Projection keepFirstOfEachKey(Projection rows, NumberedRows numbered) {
+        Projection groups = groupByKey(rows, numbered.number());
         return new Projection(
-                Relations.keepFirstRow(
-                        groups.relation(),
-                        groups.columns(),
-                        List.of(new AggregateCall.Ordering(rowNumber, false, false))),
-                rows.columns());
+                Relations.keepFirstRow(groups.relation(), groups.columns(), numbered.order()), rows.columns());
     }
 
     /** With several constraints, whether a row is skipped depends on which earlier rows were, so one function sees all rows. */
-    private Projection skipConflictsInOrder(Projection rows, Column rowNumber) {
+    private Projection skipConflictsInOrder(Projection rows, List<AggregateCall.Ordering> order) {
+        return expandGroups(
+                new Projection(rows.relation(), List.of()),
+                rows.columns(),
+                order,
+                KeyConflicts.SKIP_FUNCTION,
+                keys,
+                planning.createColumnsFor(rows.columns()));
+    }
+
+    /** Returns the {@code columns} that {@code function} computes from the array of the {@code fields} of each group's rows, and from {@code conflictKeys}. */
+    private Projection expandGroups(
+            Projection groups,
+            List<? extends Expression> fields,
+            List<AggregateCall.Ordering> order,
+            String function,
+            List<List<Integer>> conflictKeys,
+            List<Column> columns) {
         Column array = planning.createColumn(SqlType.RECORD.toArrayType());
-        AggregateCall collect = new AggregateCall(
-                "array_agg",
-                List.of(BoundWrite.createRow(rows.columns())),
-                false,
-                null,
-                array.type(),
-                List.of(new AggregateCall.Ordering(rowNumber, false, false)));
-        List<Column> columns = planning.createColumnsFor(rows.columns());
+        AggregateCall collect =
+                new AggregateCall("array_agg", List.of(BoundWrite.createRow(fields)), false, null, array.type(), order);
+        Relation arrays = new Relation.Aggregate(
+                groups.relation(), Relations.removeDuplicates(groups.columns()), List.of(array), List.of(collect));
         return new Projection(
                 new Relation.FlatMap(
-                        new Relation.Aggregate(rows.relation(), List.of(), List.of(array), List.of(collect)),
-                        KeyConflicts.FUNCTION,
-                        List.of(array, KeyConflicts.encodeKeys(keys)),
-                        false,
-                        columns),
+                        arrays, function, List.of(array, KeyConflicts.encodeKeys(conflictKeys)), false, columns),
                 columns);
     }
 
@@ -172,86 +192,135 @@ final class ConflictBinder {
         return planning.materialize(rows.relation(), groups);
     }
 
-    /**
-     * Keeps the proposed rows for which {@code isApplied} is true, or all if it is null, and fails if one of them is followed by another row with its key.
-     * The first columns of {@code rows} are those of the proposed row.
-     */
-    private Projection refuseRepeatedKeys(Projection rows, Column rowNumber, @Nullable Expression isApplied) {
-        Projection groups = groupByKey(rows, rowNumber);
-        List<Column> others = Relations.removeDuplicates(rows.columns()).stream()
+    /** Returns {@code proposed}, or fails if two of its rows have the same key. */
+    private Projection refuseRepeatedKeys(Projection proposed) {
+        Column rowNumber = planning.createColumn(SqlType.INT8);
+        Projection groups = groupByKey(
+                new Projection(new Relation.Ordinal(proposed.relation(), null, rowNumber), proposed.columns()),
+                rowNumber);
+        List<Column> others = Relations.removeDuplicates(proposed.columns()).stream()
                 .filter(column -> !groups.columns().contains(column))
                 .toList();
-        List<AggregateCall> calls = new ArrayList<>();
-        Relations.concat(others, List.of(rowNumber))
-                .forEach(column ->
-                        calls.add(new AggregateCall("min", List.of(column), false, isApplied, column.type())));
-        calls.add(new AggregateCall("max", List.of(rowNumber), false, null, SqlType.INT8));
+        List<AggregateCall> calls = Relations.concat(
+                others.stream().map(AggregateCall::createAnyValue).toList(), List.of(AggregateCall.COUNT_ROWS));
         List<Column> results =
                 planning.createColumns(calls.stream().map(AggregateCall::type).toList());
-        Column firstApplied = results.get(others.size());
         Expression predicate = Guards.raiseIf(
-                new Comparison(ComparisonOperator.LESS, firstApplied, results.getLast()),
-                REPEATED_KEY,
-                Predicates.createIsNotNull(firstApplied));
+                new Comparison(ComparisonOperator.GREATER, results.getLast(), new Constant(1L, SqlType.INT8)),
+                KeyConflicts.REPEATED_KEY,
+                Expressions.TRUE);
         Relation grouped =
                 new Relation.Aggregate(groups.relation(), Relations.removeDuplicates(groups.columns()), results, calls);
         Map<Integer, Column> renaming = ColumnSets.mapById(others, results);
         return new Projection(
                 new Relation.Filter(grouped, List.of(predicate)),
-                Relations.mapColumns(rows.columns(), column -> ColumnSets.substituteColumns(column, renaming)));
+                Relations.mapColumns(proposed.columns(), column -> ColumnSets.substituteColumns(column, renaming)));
     }
 
-    /** Returns the proposed rows that take effect, each followed by the existing row with its key or by NULLs. */
-    private Projection joinExistingRows(Projection proposed, boolean mayRepeatKeys) {
-        Column rowNumber = planning.createColumn(SqlType.INT8);
-        Projection left = mayRepeatKeys
-                ? new Projection(new Relation.Ordinal(proposed.relation(), null, rowNumber), proposed.columns())
-                : proposed;
-        if (mayRepeatKeys && node.where() == null) {
-            left = refuseRepeatedKeys(left, rowNumber, null);
-        }
+    /** Returns false if each column of the key is unassigned, or gets its own value from the existing or the proposed row. */
+    private boolean mayChangeKey() {
+        List<String> keyNames = keys.getFirst().stream()
+                .map(position -> table.columns().get(position).name())
+                .toList();
+        return node.assignments().stream()
+                .anyMatch(assignment -> IntStream.range(
+                                0, assignment.columnNames().size())
+                        .anyMatch(index -> {
+                            String name = assignment.columnNames().get(index);
+                            ExpressionNode value = assignment.value() instanceof ExpressionNode.RowConstructor row
+                                            && index < row.elements().size()
+                                    ? row.elements().get(index)
+                                    : assignment.value();
+                            return keyNames.contains(name)
+                                    && !(value instanceof ExpressionNode.ColumnReference column
+                                            && column.name().equals(name));
+                        }));
+    }
+
+    /** Returns the proposed rows, each followed by the existing row with its key or by NULLs. */
+    private Projection joinExistingRows(Projection proposed) {
         Relation.Scan existing = planning.createScan(table);
-        Relation rows = new Relation.Join(
-                JoinKind.LEFT,
-                left.relation(),
-                existing,
-                EquiCondition.equateAll(
-                        selectColumns(left, keys.getFirst()), existing.getColumns(keys.getFirst()), false));
-        List<Column> columns = Relations.concat(left.columns(), existing.columns());
-        if (node.where() == null) {
-            return new Projection(rows, columns);
-        }
-        Expression isApplied = new Expression.Or(List.of(
-                createIsNew(existing.columns()), createBinder("WHERE", columns).bindCondition(node.where(), "WHERE")));
-        return mayRepeatKeys
-                ? refuseRepeatedKeys(
-                        new Projection(target.getDeferred().attachColumns(rows, List.of(isApplied)), columns),
-                        rowNumber,
-                        isApplied)
-                : new Projection(target.getDeferred().applyFilter(rows, isApplied), columns);
+        List<Expression> conditions = EquiCondition.equateAll(
+                selectColumns(proposed, keys.getFirst()), existing.getColumns(keys.getFirst()), false);
+        return new Projection(
+                new Relation.Join(JoinKind.LEFT, proposed.relation(), existing, conditions),
+                Relations.concat(proposed.columns(), existing.columns()));
     }
 
-    private BoundWrite bindDoUpdate(Projection joined) {
-        int width = table.columns().size();
-        List<Column> existing = joined.columns().subList(width, 2 * width);
+    /** Binds DO UPDATE for {@code proposed} rows that cannot affect each other. */
+    private BoundWrite bindDoUpdate(Projection proposed) {
+        Projection joined = joinExistingRows(proposed);
+        List<Column> existing = getExistingColumns(joined);
         Expression isNew = createIsNew(existing);
+        Relation applied = node.where() == null
+                ? joined.relation()
+                : target.getDeferred()
+                        .applyFilter(joined.relation(), new Expression.Or(List.of(isNew, bindWhere(joined))));
         Map<Integer, Expression> assigned =
                 target.bindAssignments(node.assignments(), createBinder("UPDATE", joined.columns()));
         Projection newRow = target.computeRow(
-                joined.relation(),
-                IntStream.range(0, width)
+                applied,
+                IntStream.range(0, existing.size())
                         .<Expression>mapToObj(position -> new Expression.Case(
                                 List.of(isNew),
-                                List.of(joined.columns().get(position)),
+                                List.of(proposed.columns().get(position)),
                                 assigned.getOrDefault(position, existing.get(position))))
                         .toList());
-        Expression oldRow = new Expression.Case(
-                List.of(isNew), List.of(new Constant(null, SqlType.RECORD)), BoundWrite.createRow(existing));
+        return finishDoUpdate(existing, newRow, assigned.keySet());
+    }
+
+    /** What a proposed row does depends on the earlier ones with its key, or on all earlier ones if an update can change the key. One function sees those in order. */
+    private BoundWrite bindDoUpdateInOrder(Projection proposed) {
+        NumberedRows numbered = numberRows(proposed);
+        Projection joined = joinExistingRows(numbered.rows());
+        List<Column> existing = getExistingColumns(joined);
+        int width = existing.size();
+        Expression isUpdated =
+                new Expression.And(List.of(new Expression.Not(createIsNew(existing)), bindWhere(joined)));
+        Map<Integer, Expression> assigned =
+                target.bindAssignments(node.assignments(), createBinder("UPDATE", joined.columns()));
+        Expression updatedRow = BoundWrite.createRow(IntStream.range(0, width)
+                .mapToObj(position -> assigned.getOrDefault(position, existing.get(position)))
+                .toList());
+        List<Expression> fields = List.of(
+                BoundWrite.createRow(proposed.columns()),
+                createOldRow(existing),
+                new Expression.Case(List.of(isUpdated), List.of(updatedRow), NO_ROW));
+        Projection rows =
+                new Projection(target.getDeferred().attachColumns(joined.relation(), fields), proposed.columns());
+        Projection changes = expandGroups(
+                mayChangeKey() ? new Projection(rows.relation(), List.of()) : groupByKey(rows, numbered.number()),
+                fields,
+                numbered.order(),
+                KeyConflicts.UPDATE_FUNCTION,
+                keys,
+                planning.createColumnsFor(Relations.concat(existing, existing)));
+        return finishDoUpdate(
+                getExistingColumns(changes),
+                new Projection(changes.relation(), changes.columns().subList(0, width)),
+                assigned.keySet());
+    }
+
+    private Expression bindWhere(Projection joined) {
+        return node.where() == null
+                ? Expressions.TRUE
+                : createBinder("WHERE", joined.columns()).bindCondition(node.where(), "WHERE");
+    }
+
+    private BoundWrite finishDoUpdate(List<Column> existing, Projection newRow, Set<Integer> assignedPositions) {
         return target.finishWrite(
                 newRow.relation(),
-                new WriteTarget.RowVersion(existing, oldRow),
-                target.checkUpdatedRow(newRow.columns(), assigned.keySet()),
+                new WriteTarget.RowVersion(existing, createOldRow(existing)),
+                target.checkUpdatedRow(newRow.columns(), assignedPositions),
                 List.of());
+    }
+
+    private List<Column> getExistingColumns(Projection joined) {
+        return joined.columns().subList(table.columns().size(), joined.columns().size());
+    }
+
+    private Expression createOldRow(List<Column> existing) {
+        return new Expression.Case(List.of(createIsNew(existing)), List.of(NO_ROW), BoundWrite.createRow(existing));
     }
 
     private Expression createIsNew(List<Column> existing) {

@@ -15,6 +15,7 @@ import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan.JoinKind;
 import java.util.BitSet;
@@ -26,7 +27,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of one query level's expressions that need a relational operator: subqueries, set-returning functions and row numbers.
+ * The parts of one query level's expressions that need a relational operator: subqueries, set-returning functions, row identities and row numbers.
  * An expression refers to each by a column, and the operator is attached to the input only when and where that column is needed.
  */
 final class DeferredColumns {
@@ -46,7 +47,11 @@ final class DeferredColumns {
         /** The relation has at most one row for each input row. */
         OPTIONAL_ROW,
         /** The column tells whether the relation has a row. */
-        EXISTS
+        EXISTS,
+        /** The column is that of {@link RowOrders#addRowIdentity}. */
+        ROW_IDENTITY,
+        /** The columns are those of {@link #addRowNumber}. */
+        ROW_NUMBER
     }
 
     DeferredColumns(BindContext context) {
@@ -62,6 +67,31 @@ final class DeferredColumns {
     Column addOrdinal(@Nullable Integer sequenceId) {
         return addOperator(new Relation.Ordinal(
                 Relation.UNIT, sequenceId, context.getPlanning().createColumn(SqlType.INT8)));
+    }
+
+    Column addRowIdentity() {
+        return addProducer(new Producer(
+                        Kind.ROW_IDENTITY,
+                        Relation.UNIT,
+                        List.of(context.getPlanning().createColumn(SqlType.RECORD))))
+                .getFirst();
+    }
+
+    /** Returns a bigint that ascends with the rows if they have an order, and a record that tells the rows with equal numbers apart. */
+    List<Column> addRowNumber() {
+        return addProducer(new Producer(
+                Kind.ROW_NUMBER,
+                Relation.UNIT,
+                context.getPlanning().createColumns(List.of(SqlType.INT8, SqlType.RECORD))));
+    }
+
+    boolean hasPendingRowNumber() {
+        return producersById.values().stream().anyMatch(producer -> producer.kind() == Kind.ROW_NUMBER);
+    }
+
+    /** Takes over the columns of {@code other}. */
+    void addAll(DeferredColumns other) {
+        producersById.putAll(other.producersById);
     }
 
     /** Returns an expression with the value of {@code expression} that a subquery can repeat: a column, constant or parameter. */
@@ -189,7 +219,8 @@ final class DeferredColumns {
         return new Relation.Filter(attachColumns(input, List.of(conjunct)), List.of(conjunct));
     }
 
-    private Relation attachIds(Relation input, BitSet ids) {
+    /** Returns {@code input} with those of the columns {@code ids} that are deferred. */
+    Relation attachIds(Relation input, BitSet ids) {
         Relation result = input;
         for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
             Producer producer = producersById.get(id);
@@ -209,7 +240,18 @@ final class DeferredColumns {
     private Relation attachProducer(Relation input, Producer producer) {
         Decorrelator decorrelator = context.getDecorrelator();
         return switch (producer.kind()) {
-            case OPERATOR -> Relations.mapInputs(producer.relation(), _ -> input);
+            case OPERATOR -> {
+                boolean takesSequenceValues =
+                        producer.relation() instanceof Relation.Ordinal ordinal && ordinal.sequenceId() != null;
+                yield Relations.mapInputs(
+                        producer.relation(),
+                        _ -> takesSequenceValues ? context.getRowOrders().sortRows(input) : input);
+            }
+            case ROW_IDENTITY ->
+                context.getRowOrders().addRowIdentity(input, producer.columns().getFirst());
+            case ROW_NUMBER ->
+                attachRowNumber(
+                        input, producer.columns().getFirst(), producer.columns().getLast());
             case SINGLE_ROW -> decorrelator.createCrossJoin(input, producer.relation());
             case OPTIONAL_ROW -> decorrelator.createJoin(JoinKind.LEFT, input, producer.relation(), List.of());
             case EXISTS -> {
@@ -225,6 +267,16 @@ final class DeferredColumns {
                         List.of(new Comparison(ComparisonOperator.GREATER, count, ZERO)));
             }
         };
+    }
+
+    private Relation attachRowNumber(Relation input, Column number, Column identity) {
+        RowOrders orders = context.getRowOrders();
+        return RowOrders.getKind(input) == RowOrders.Kind.UNSPECIFIED
+                ? new Relation.Extend(orders.addRowIdentity(input, identity), List.of(number), List.of(ZERO))
+                : new Relation.Extend(
+                        new Relation.Ordinal(orders.sortRows(input), null, number),
+                        List.of(identity),
+                        List.of(BoundWrite.createRow(List.of())));
     }
 
     private static Relation limitIfUncorrelated(Relation input, Relation subquery) {

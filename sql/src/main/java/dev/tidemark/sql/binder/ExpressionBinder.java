@@ -18,7 +18,6 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause. */
 final class ExpressionBinder {
@@ -26,14 +25,12 @@ final class ExpressionBinder {
     private final Functions functions;
     private final Scope scope;
     private final Clause clause;
-    private @Nullable List<Expression> rowIdentity;
 
     ExpressionBinder(BindContext context, Scope scope, Clause clause) {
         this.context = context;
         this.functions = context.getFunctions();
         this.scope = scope;
         this.clause = clause;
-        this.rowIdentity = clause.rowIdentity();
     }
 
     BindContext getContext() {
@@ -100,7 +97,7 @@ final class ExpressionBinder {
             case ExpressionNode.Not not -> new Expression.Not(bindCondition(not.operand(), "NOT"));
             case ExpressionNode.IsNull test ->
                 Expressions.combineConjuncts(Relations.mapAll(
-                        bindElements(test.operand()),
+                        new WholeRows(this).bindFields(test.operand()),
                         operand ->
                                 test.negated() ? Predicates.createIsNotNull(operand) : new Expression.IsNull(operand)));
             case ExpressionNode.IsTruthValue test ->
@@ -189,13 +186,9 @@ final class ExpressionBinder {
 
     /** Makes each volatile call in {@code expression} a repeatable function of the row. A stored expression keeps them as they are. */
     Expression seedVolatileCalls(Expression expression) {
-        if (clause.deferred() == null || !Expressions.isVolatile(expression)) {
-            return expression;
-        }
-        if (rowIdentity == null) {
-            rowIdentity = List.of(clause.requireDeferred().addOrdinal(null));
-        }
-        return Expressions.seedVolatileCalls(expression, context::allocateCallSite, rowIdentity);
+        return clause.deferred() == null || !Expressions.isVolatile(expression)
+                ? expression
+                : context.getVolatileCalls().seedCalls(expression, clause);
     }
 
     Expression compareRows(String operator, List<? extends Expression> left, List<? extends Expression> right) {

@@ -14,7 +14,6 @@ import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
-import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.FromNode;
 import dev.tidemark.sql.syntax.QualifiedName;
 import java.util.List;
@@ -26,12 +25,8 @@ final class FromBinder {
     private final BindContext context;
     private final Scope outer;
 
-    /** Bound FROM items. {@code order} is that of a lone subquery's ORDER BY, which the enclosing query keeps as PostgreSQL does. */
-    record Source(Relation relation, List<Scope.Field> fields, List<AggregateCall.Ordering> order) {
-        Source(Relation relation, List<Scope.Field> fields) {
-            this(relation, fields, List.of());
-        }
-    }
+    /** Bound FROM items. */
+    record Source(Relation relation, List<Scope.Field> fields) {}
 
     FromBinder(BindContext context, Scope outer) {
         this.context = context;
@@ -48,9 +43,7 @@ final class FromBinder {
         Source result = nodes.isEmpty() ? new Source(Relation.UNIT, List.of()) : bindItem(nodes.getFirst(), List.of());
         for (int index = 1; index < nodes.size(); index++) {
             Source right = bindItem(nodes.get(index), result.fields());
-            result = new Source(
-                    context.getDecorrelator().createCrossJoin(result.relation(), right.relation()),
-                    Scope.combineFields(result.fields(), right.fields()));
+            result = new JoinBinder(context, outer).bindCrossJoin(result, right);
         }
         return result;
     }
@@ -99,7 +92,7 @@ final class FromBinder {
             context.getDependencyIds().add(view.id());
             Projection projection = new PlanImporter(planning, context.getCatalog()).importPlan(view.plan());
             return new Source(
-                    planning.checkRelation(projection.relation()),
+                    context.getVolatileCalls().renumberCalls(planning.checkRelation(projection.relation())),
                     createFields(name.name(), view.columnNames(), projection.columns()));
         }
         TableDefinition table = RelationNames.getTable(context.getCatalog(), name);
@@ -124,9 +117,8 @@ final class FromBinder {
     }
 
     Source createSource(@Nullable String relationName, BoundQuery query) {
-        Projection projection = query.materialize(context);
-        return new Source(
-                projection.relation(), createFields(relationName, query.names(), projection.columns()), query.order());
+        Projection projection = query.moveOrderToRelation(context).materialize(context);
+        return new Source(projection.relation(), createFields(relationName, query.names(), projection.columns()));
     }
 
     static Source applyAlias(Source source, FromNode.@Nullable Alias alias) {
@@ -143,13 +135,13 @@ final class FromBinder {
                     "table \"" + alias.name() + "\" has " + fields.size() + " columns available but " + names.size()
                             + " columns specified");
         }
+        List<Scope.Field> renamed = createFields(
+                alias.name(), names, fields.stream().map(Scope.Field::column).toList());
         return new Source(
                 source.relation(),
-                createFields(
-                        alias.name(),
-                        names,
-                        fields.stream().map(Scope.Field::column).toList()),
-                source.order());
+                fields.size() == 1 && fields.getFirst().isWholeRow()
+                        ? List.of(renamed.getFirst().toWholeRow())
+                        : renamed);
     }
 
     /** Returns {@code newNames}, followed by the elements of {@code names} that they do not replace. */

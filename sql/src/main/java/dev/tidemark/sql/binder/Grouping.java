@@ -9,6 +9,7 @@ import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,6 +29,7 @@ final class Grouping {
     private final Set<Integer> rewrittenIds = new HashSet<>();
     private Relation input = Relation.UNIT;
     private BitSet inputIds = new BitSet();
+    private List<AggregateCall.Ordering> inputOrder = List.of();
 
     Grouping(BindContext context, DeferredColumns deferred, FromBinder.Source source) {
         this.context = context;
@@ -35,8 +37,12 @@ final class Grouping {
         this.source = source;
     }
 
-    List<AggregateCall.Ordering> getInputOrder() {
-        return source.order();
+    DeferredColumns getDeferred() {
+        return deferred;
+    }
+
+    BitSet getAggregateIds() {
+        return ColumnSets.collectIds(List.copyOf(aggregates.values()));
     }
 
     boolean hasAggregates() {
@@ -49,11 +55,16 @@ final class Grouping {
 
     /** Sets the rows to group, after all aggregates have been added. */
     void setInput(Relation rows, List<Expression> keys) {
-        BitSet aggregateIds = ColumnSets.collectIds(List.copyOf(aggregates.values()));
+        BitSet aggregateIds = getAggregateIds();
+        RowOrders.Ordered ordered = aggregates.keySet().stream().anyMatch(AggregateCall::followsInputOrder)
+                ? context.getRowOrders().deriveTotalOrder(rows)
+                : new RowOrders.Ordered(rows, List.of());
+        inputOrder = ordered.order();
 
         List<Expression> operands = new ArrayList<>(keys);
         aggregates.keySet().forEach(call -> operands.addAll(call.getOperands()));
-        Projection projection = context.getPlanning().materialize(deferred.attachColumns(rows, operands), keys);
+        Projection projection =
+                context.getPlanning().materialize(deferred.attachColumns(ordered.relation(), operands), keys);
         // Attaching the subqueries of the operands has brought their references to aggregates into the input.
         if (Relations.collectAllIds(projection.relation()).intersects(aggregateIds)
                 || ColumnSets.collectIds(operands).intersects(aggregateIds)) {
@@ -94,7 +105,9 @@ final class Grouping {
                 input,
                 Relations.removeDuplicates(List.copyOf(keysByExpression.values())),
                 List.copyOf(aggregates.values()),
-                List.copyOf(aggregates.keySet()));
+                aggregates.keySet().stream()
+                        .map(call -> call.withInputOrder(inputOrder))
+                        .toList());
     }
 
     /** Returns whether {@code column} belongs to a table whose primary key is among the group keys. */

@@ -63,14 +63,16 @@ final class InsertBinder {
     }
 
     private Relation bindQuery(DataStatement.Insert insert, QueryNode source, List<Integer> positions) {
-        BoundQuery query = new QueryBinder(context).bindQuery(source, outer);
+        BoundQuery query = new QueryBinder(context).bindQuery(source, outer).moveOrderToRelation(context);
         checkWidth(insert, query.outputs().size(), positions);
         for (int index = 0; index < query.outputs().size(); index++) {
             values.put(
                     positions.get(index),
                     convertValue(insert, positions.get(index), query.outputs().get(index)));
         }
-        return query.relation();
+        return insert.target().returning().isEmpty()
+                ? query.relation()
+                : context.getRowOrders().sortRows(query.relation());
     }
 
     /** A column that is DEFAULT in only some rows gets a second column that marks those rows. */

@@ -9,38 +9,62 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.Plan.JoinKind;
 import dev.tidemark.sql.syntax.FromNode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 
-/** Binds the condition of a join whose inputs are bound. */
+/** Binds one join whose inputs are bound. */
 final class JoinBinder {
     private final BindContext context;
     private final Scope outer;
+    private final DeferredColumns deferred;
+
+    /** Holds the identities of the rows of both inputs, for the volatile calls that are evaluated for each pair. */
+    private final DeferredColumns identities;
+
+    private final Column leftIdentity;
+    private final Column rightIdentity;
 
     JoinBinder(BindContext context, Scope outer) {
         this.context = context;
         this.outer = outer;
+        deferred = new DeferredColumns(context);
+        identities = new DeferredColumns(context);
+        leftIdentity = identities.addRowIdentity();
+        rightIdentity = identities.addRowIdentity();
     }
 
-    FromBinder.Source bindJoin(FromNode.Join join, FromBinder.Source left, FromBinder.Source right) {
-        List<Scope.Field> fields = Scope.combineFields(
-                listFields(left, join.type() == FromNode.JoinType.RIGHT || join.type() == FromNode.JoinType.FULL),
-                listFields(right, join.type() == FromNode.JoinType.LEFT || join.type() == FromNode.JoinType.FULL));
-        DeferredColumns deferred = new DeferredColumns(context);
+    FromBinder.Source bindCrossJoin(FromBinder.Source left, FromBinder.Source right) {
+        return new FromBinder.Source(
+                createJoin(FromNode.JoinType.INNER, left.relation(), right.relation(), Expressions.TRUE),
+                Scope.combineFields(left.fields(), right.fields()));
+    }
+
+    FromBinder.Source bindJoin(FromNode.Join join, FromBinder.Source leftInput, FromBinder.Source rightInput) {
+        FromBinder.Source left = join.type() == FromNode.JoinType.RIGHT || join.type() == FromNode.JoinType.FULL
+                ? makeOptional(leftInput)
+                : leftInput;
+        FromBinder.Source right = join.type() == FromNode.JoinType.LEFT || join.type() == FromNode.JoinType.FULL
+                ? makeOptional(rightInput)
+                : rightInput;
+        List<Scope.Field> fields = Scope.combineFields(left.fields(), right.fields());
         ExpressionBinder binder = new ExpressionBinder(
-                context, outer.createChild(fields), Clause.createRowClause("JOIN conditions", deferred));
+                context,
+                outer.createChild(fields),
+                new Clause("JOIN conditions", deferred, false, List.of(leftIdentity, rightIdentity)));
         if (join.condition() != null) {
             return new FromBinder.Source(
                     createJoin(
                             join.type(),
                             left.relation(),
                             right.relation(),
-                            binder.bindCondition(join.condition(), "JOIN/ON"),
-                            deferred),
+                            binder.bindCondition(join.condition(), "JOIN/ON")),
                     fields);
         }
         List<String> names = join.natural()
@@ -69,8 +93,7 @@ final class JoinBinder {
                                 join.type(),
                                 left.relation(),
                                 right.relation(),
-                                Expressions.combineConjuncts(conditions),
-                                deferred),
+                                Expressions.combineConjuncts(conditions)),
                         merged);
         List<Scope.Field> inputFields = fields.stream()
                 .map(field -> names.contains(field.name()) ? field.toQualifiedOnly() : field)
@@ -80,23 +103,75 @@ final class JoinBinder {
                 Relations.concat(FromBinder.createFields(null, names, projection.columns()), inputFields));
     }
 
-    private static List<Scope.Field> listFields(FromBinder.Source source, boolean padded) {
-        return padded ? source.fields().stream().map(Scope.Field::toPadded).toList() : source.fields();
+    /** Returns {@code source} with a column that tells its rows from the padding of an outer join. */
+    private FromBinder.Source makeOptional(FromBinder.Source source) {
+        BitSet notNullIds = RelationProperties.findNotNullColumns(source.relation());
+        Expression marker = source.fields().stream()
+                .map(Scope.Field::column)
+                .filter(column -> notNullIds.get(column.index()))
+                .<Expression>map(column -> column)
+                .findFirst()
+                .orElse(Expressions.TRUE);
+        Projection marked = context.getPlanning().materialize(source.relation(), List.of(marker));
+        return new FromBinder.Source(
+                marked.relation(),
+                source.fields().stream()
+                        .map(field -> field.toOptional(marked.columns().getFirst()))
+                        .toList());
     }
 
-    private Relation createJoin(
-            FromNode.JoinType type, Relation left, Relation right, Expression condition, DeferredColumns deferred) {
-        if (type == FromNode.JoinType.INNER) {
-            return deferred.applyFilter(context.getDecorrelator().createCrossJoin(left, right), condition);
-        }
-        if (type != FromNode.JoinType.LEFT && Relations.collectAllIds(right).intersects(Relations.getOutputIds(left))) {
+    private Relation createJoin(FromNode.JoinType type, Relation left, Relation right, Expression condition) {
+        BitSet leftIds = Relations.getOutputIds(left);
+        boolean isLateral = Relations.collectAllIds(right).intersects(leftIds);
+        if (isLateral && type != FromNode.JoinType.INNER && type != FromNode.JoinType.LEFT) {
             throw SqlError.of(SqlState.INVALID_COLUMN_REFERENCE, "invalid reference to FROM-clause entry")
                     .withDetail("The combining JOIN type must be INNER or LEFT for a LATERAL reference.")
                     .toException();
         }
+        Relation repeated = isLateral
+                ? context.getVolatileCalls()
+                        .repeatCalls(BoundQuery.of(right), leftIds, () -> List.of(leftIdentity))
+                        .relation()
+                : right;
+        BitSet readIds = Relations.collectAllIds(repeated);
+        readIds.or(Expressions.collectColumns(condition));
+        readIds.or(deferred.collectPendingIds());
+        Relation join = joinInputs(
+                type,
+                attachIdentity(left, leftIdentity, readIds),
+                attachIdentity(repeated, rightIdentity, readIds),
+                condition);
+        return isLateral ? keepLateralOrder(join, RowOrders.getKind(right)) : join;
+    }
+
+    private Relation attachIdentity(Relation input, Column identity, BitSet readIds) {
+        return readIds.get(identity.index()) ? identities.attachColumns(input, List.of(identity)) : input;
+    }
+
+    /** A lateral input is evaluated for one left row after the other, so its rows keep their order. A set-returning function does that by itself. */
+    private Relation keepLateralOrder(Relation join, RowOrders.Kind rightKind) {
+        if (rightKind == RowOrders.Kind.UNSPECIFIED
+                || (rightKind == RowOrders.Kind.STREAMED && isFunctionOutput(join))) {
+            return join;
+        }
+        RowOrders.Ordered rows = context.getRowOrders().deriveTotalOrder(join);
+        return new Relation.Sort(rows.relation(), rows.order());
+    }
+
+    private static boolean isFunctionOutput(Relation relation) {
+        return relation instanceof Relation.Extend || relation instanceof Relation.Filter
+                ? isFunctionOutput(Relations.getInputs(relation).getFirst())
+                : relation instanceof Relation.FlatMap;
+    }
+
+    private Relation joinInputs(FromNode.JoinType type, Relation left, Relation right, Expression condition) {
+        if (type == FromNode.JoinType.INNER) {
+            return deferred.applyFilter(context.getDecorrelator().createCrossJoin(left, right), condition);
+        }
+
         if (type == FromNode.JoinType.FULL) {
             if (deferred.isReadBy(condition)) {
-                throw SqlException.createUnsupported("a subquery or volatile function in the condition of a FULL JOIN");
+                throw SqlException.createUnsupported("a subquery in the condition of a FULL JOIN");
             }
             return new Relation.Join(JoinKind.FULL, left, right, Predicates.normalize(condition));
         }

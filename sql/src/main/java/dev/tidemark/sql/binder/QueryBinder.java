@@ -7,6 +7,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
@@ -59,7 +60,8 @@ final class QueryBinder {
                                 .bindOperation(
                                         operation,
                                         operation.inputs().stream()
-                                                .map(input -> bindQuery(input, scope))
+                                                .map(input ->
+                                                        bindQuery(input, scope).moveOrderToRelation(context))
                                                 .toList()),
                         query,
                         scope);
@@ -115,11 +117,13 @@ final class QueryBinder {
             return body;
         }
 
+        // Without a sort, a LIMIT can end a long series early.
+        BoundQuery ordered = RowOrders.arrivesInOrder(body.relation()) ? body : body.withInputOrder(context);
         return new BoundQuery(
                 new Relation.TopK(
-                        body.relation(),
+                        ordered.relation(),
                         List.of(),
-                        body.order(),
+                        ordered.order(),
                         bindRowCount(query.limit(), "LIMIT", scope),
                         bindRowCount(query.offset(), "OFFSET", scope)),
                 body.names(),
@@ -136,6 +140,7 @@ final class QueryBinder {
         if (!ColumnSets.readsNoColumn(count)) {
             throw SqlException.createUnsupported("a column reference in " + clauseName);
         }
-        return Expressions.foldConstants(Expressions.seedVolatileCalls(count, context::allocateCallSite, List.of()));
+        return Expressions.foldConstants(
+                Expressions.seedVolatileCalls(count, context.getVolatileCalls()::allocateCallSite, List.of()));
     }
 }

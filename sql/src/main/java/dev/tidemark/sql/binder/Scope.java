@@ -32,19 +32,32 @@ final class Scope {
      * A visible column.
      *
      * @param qualifiedOnly whether {@code *} and unqualified names skip it, as they do a column that USING has merged
-     * @param padded whether an outer join may replace the whole row of its relation by NULLs
+     * @param presence a column that is NULL exactly if the relation has no current row, or null if it always has one
+     * @param isWholeRow whether the name of the relation stands for this column, as that of a function that returns scalars does
      */
-    record Field(@Nullable String relationName, String name, Column column, boolean qualifiedOnly, boolean padded) {
+    record Field(
+            @Nullable String relationName,
+            String name,
+            Column column,
+            boolean qualifiedOnly,
+            @Nullable Column presence,
+            boolean isWholeRow) {
         Field(@Nullable String relationName, String name, Column column, boolean qualifiedOnly) {
-            this(relationName, name, column, qualifiedOnly, false);
+            this(relationName, name, column, qualifiedOnly, null, false);
         }
 
         Field toQualifiedOnly() {
-            return new Field(relationName, name, column, true, padded);
+            return new Field(relationName, name, column, true, presence, isWholeRow);
         }
 
-        Field toPadded() {
-            return new Field(relationName, name, column, qualifiedOnly, true);
+        /** Keeps the presence column of a lower outer join, which the higher one pads too. */
+        Field toOptional(Column newPresence) {
+            return new Field(
+                    relationName, name, column, qualifiedOnly, presence != null ? presence : newPresence, isWholeRow);
+        }
+
+        Field toWholeRow() {
+            return new Field(relationName, name, column, qualifiedOnly, presence, true);
         }
     }
 
@@ -109,6 +122,13 @@ final class Scope {
         return grouping;
     }
 
+    /** Returns the ids of the columns and aggregates of this query level. */
+    BitSet collectOwnIds() {
+        BitSet ids = grouping == null ? new BitSet() : grouping.getAggregateIds();
+        fields.forEach(field -> ids.set(field.column().index()));
+        return ids;
+    }
+
     Scope addCommonTable(CommonTable table) {
         return new Scope(this, List.of(), table, macroArguments);
     }
@@ -160,26 +180,41 @@ final class Scope {
         if (reference.name().equals("current_time")) {
             throw SqlException.createUnsupported("CURRENT_TIME");
         }
-        if (hasOwnRelation(reference.name())) {
+        if (findRelation(reference.name()) instanceof List<Field> row) {
+            if (row.getFirst().isWholeRow()) {
+                return row.getFirst().column();
+            }
             throw SqlException.createUnsupported("a whole-row reference");
         }
         throw createError(SqlState.UNDEFINED_COLUMN, "column \"" + reference.name() + "\" does not exist", reference);
     }
 
-    /** Returns the fields of the relation that {@code node} names, or null if it is anything else, such as a column. */
+    /** Returns the fields of the relation that {@code node} names, or null if it is anything else, such as a column or a scalar. */
     @Nullable
     List<Field> findWholeRow(ExpressionNode node) {
         if (!(node instanceof ExpressionNode.ColumnReference reference) || reference.relationName() != null) {
             return null;
         }
-        boolean isRelation = false;
         for (Scope scope = this; scope != null; scope = scope.parent) {
             if (scope.hasOwnColumn(reference.name())) {
                 return null;
             }
-            isRelation |= scope.hasOwnRelation(reference.name());
         }
-        return isRelation ? expandStar(reference.name()) : null;
+        return findRelation(reference.name()) instanceof List<Field> row
+                        && !row.getFirst().isWholeRow()
+                ? row
+                : null;
+    }
+
+    private @Nullable List<Field> findRelation(String relationName) {
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            if (scope.hasOwnRelation(relationName)) {
+                return scope.fields.stream()
+                        .filter(field -> relationName.equals(field.relationName()))
+                        .toList();
+            }
+        }
+        return null;
     }
 
     /** Returns the fields of {@code *}, or of {@code relationName.*}. */
@@ -187,12 +222,8 @@ final class Scope {
         if (relationName == null) {
             return fields.stream().filter(field -> !field.qualifiedOnly()).toList();
         }
-        for (Scope scope = this; scope != null; scope = scope.parent) {
-            if (scope.hasOwnRelation(relationName)) {
-                return scope.fields.stream()
-                        .filter(field -> relationName.equals(field.relationName()))
-                        .toList();
-            }
+        if (findRelation(relationName) instanceof List<Field> row) {
+            return row;
         }
         throw createMissingRelationError(relationName).toException();
     }

@@ -10,6 +10,7 @@ import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.Repeatability;
+import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
@@ -71,8 +72,6 @@ final class SelectBinder {
                 .toList();
         if (select.groupBy() != null || select.having() != null || grouping.hasAggregates()) {
             applyGrouping(list, having);
-        } else if (order.isEmpty() && !select.distinct() && distinctKeys.isEmpty()) {
-            order = source.order();
         }
         relation = windows.attachWindows(
                 relation, Relations.concat(outputs, Relations.concat(Relations.getSortKeys(order), distinctKeys)));
@@ -83,7 +82,10 @@ final class SelectBinder {
             applyDistinctOn();
         }
         BoundQuery limited = limiter.apply(new BoundQuery(relation, list.names(), outputs, order));
-        return new BoundQuery(deferred.attachColumns(limited.relation(), outputs), list.names(), outputs, order);
+        Relation rows = deferred.hasPendingRowNumber()
+                ? limited.moveOrderToRelation(context).relation()
+                : limited.relation();
+        return new BoundQuery(deferred.attachColumns(rows, outputs), list.names(), outputs, order);
     }
 
     private void applyGrouping(SelectList list, Expression having) {
@@ -130,14 +132,18 @@ final class SelectBinder {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
         }
+        RowOrders.Ordered input = context.getRowOrders().deriveOrder(relation);
         Projection groups =
-                context.getPlanning().materialize(deferred.attachColumns(relation, distinctKeys), distinctKeys);
+                context.getPlanning().materialize(deferred.attachColumns(input.relation(), distinctKeys), distinctKeys);
         BitSet readIds = ColumnSets.collectIds(outputs);
         // The selected columns break ties, so the choice does not depend on which of them an enclosing query reads.
         List<Column> selected = Relations.getOutputs(groups.relation()).stream()
                 .filter(column -> readIds.get(column.index()))
                 .toList();
-        relation =
-                Relations.keepFirstRow(groups.relation(), groups.columns(), Repeatability.breakTies(order, selected));
+        relation = Relations.keepFirstRow(
+                groups.relation(),
+                groups.columns(),
+                Repeatability.breakTies(Relations.appendOrder(order, input.order()), selected));
+        order = Relations.appendOrder(order, Relations.createOrder(distinctKeys));
     }
 }

@@ -61,7 +61,18 @@ record SelectList(List<String> names, List<Expression> outputs) {
                 && !(prefersInput && binder.getScope().hasOwnColumn(column.name()))) {
             key = findOutput(column.name(), clauseName);
         }
-        return binder.getContext().resolveUnknown(key != null ? key : binder.bind(node));
+        return binder.getContext().resolveUnknown(key != null ? key : findEqualOutput(binder.bind(node)));
+    }
+
+    /** A key that repeats the text of an output is that output, also if it is volatile. */
+    private Expression findEqualOutput(Expression key) {
+        Expression unseeded = VolatileCalls.removeSeeds(key);
+        return unseeded == key
+                ? key
+                : outputs.stream()
+                        .filter(output -> VolatileCalls.removeSeeds(output).equals(unseeded))
+                        .findFirst()
+                        .orElse(key);
     }
 
     List<AggregateCall.Ordering> bindOrder(List<QueryNode.SortItem> items, ExpressionBinder binder) {

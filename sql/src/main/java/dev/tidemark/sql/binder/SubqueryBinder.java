@@ -18,6 +18,7 @@ import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.Repeatability;
+import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
@@ -91,15 +92,17 @@ final class SubqueryBinder {
 
     Expression bindArray(QueryNode query) {
         BoundQuery subquery = bindQuery(query);
+        RowOrders.Ordered rows = context.getRowOrders().deriveTotalOrder(subquery.relation());
         Expression element = context.resolveUnknown(getOnlyColumn(subquery.outputs()));
         Column array = planning.createColumn(ExpressionBinder.toArrayType(element.type()));
         deferred.addRow(
                 new Relation.Aggregate(
-                        subquery.relation(),
+                        rows.relation(),
                         List.of(),
                         List.of(array),
                         List.of(new AggregateCall(
-                                "array_agg", List.of(element), false, null, array.type(), subquery.order()))),
+                                        "array_agg", List.of(element), false, null, array.type(), subquery.order())
+                                .withInputOrder(rows.order()))),
                 false);
         return new Expression.Coalesce(List.of(array, new Constant(Row.EMPTY, array.type())), array.type());
     }
@@ -122,7 +125,7 @@ final class SubqueryBinder {
                 binder.compareRows(node.operator(), left, subquery.columns()), SqlType.BOOLEAN, "ANY or ALL");
         if (isRightNullable || left.size() > 1) {
             // The two tests read separate copies, which must have the same rows.
-            subquery = new Projection(Repeatability.breakAllTies(subquery.relation()), subquery.columns());
+            subquery = new Projection(Repeatability.breakAllTies(planning, subquery.relation()), subquery.columns());
         }
         Expression hasUnknown =
                 bindHasUnknown(Relations.mapAll(left, context::refreshType), subquery, comparison, isRightNullable);
@@ -150,12 +153,28 @@ final class SubqueryBinder {
     }
 
     private Expression addExistsOverCopy(Projection subquery, Expression predicate) {
-        return deferred.addExists(planning.copy(new Projection(
-                        Relations.createFilter(subquery.relation(), Expressions.splitConjuncts(predicate)), List.of()))
-                .relation());
+        Projection filtered = new Projection(
+                Relations.createFilter(subquery.relation(), Expressions.splitConjuncts(predicate)), List.of());
+        if (Repeatability.hasUnrepeatableNumbers(subquery.relation())) {
+            throw SqlException.createUnsupported("IN, ANY or ALL over ordered rows of a table with uuidv7()");
+        }
+        // Whether a LIMIT has any row does not depend on which rows it keeps.
+        return deferred.addExists(
+                (predicate.equals(Expressions.TRUE) ? planning.renumberColumns(filtered) : planning.copy(filtered))
+                        .relation());
     }
 
-    private BoundQuery bindQuery(QueryNode query) {
-        return new QueryBinder(context).bindQuery(query, binder.getScope());
+    private BoundQuery bindQuery(QueryNode node) {
+        BoundQuery query = new QueryBinder(context).bindQuery(node, binder.getScope());
+        VolatileCalls calls = context.getVolatileCalls();
+        if (calls.isEmpty()) {
+            return query;
+        }
+        BitSet outerIds = binder.getScope().collectOwnIds();
+        if (query.collectAllIds().intersects(outerIds)) {
+            return calls.repeatCalls(query, outerIds, binder.getClause()::createRowIdentity);
+        }
+        calls.cacheCalls(query);
+        return query;
     }
 }

@@ -127,11 +127,12 @@ final class TableFunctionBinder {
             Expression ordinality) {
         Projection projection = planning.materialize(
                 rows, node.withOrdinality() ? Relations.concat(values, List.of(ordinality)) : values);
+        List<Scope.Field> fields = FromBinder.createFields(
+                node.name().name(),
+                node.withOrdinality() ? Relations.concat(names, List.of("ordinality")) : names,
+                projection.columns());
         return new FromBinder.Source(
                 projection.relation(),
-                FromBinder.createFields(
-                        node.name().name(),
-                        node.withOrdinality() ? Relations.concat(names, List.of("ordinality")) : names,
-                        projection.columns()));
+                fields.size() == 1 ? List.of(fields.getFirst().toWholeRow()) : fields);
     }
 }

@@ -16,6 +16,7 @@ import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ import java.util.stream.Collectors;
 
 /**
  * The window function calls of one SELECT. A window needs no operator of its own: {@code array_agg} collects each partition
- * in order, and {@link WindowFunctions} expands it again with the results. The columns keep their ids across both.
+ * in order, and {@link WindowFunctions} expands it again with the results. The input gets new column ids, and its old ones go to the output.
  */
 final class Windows {
     /** Equal values of these kinds are identical, unlike {@code 1.0} and {@code 1.00}. */
@@ -198,7 +199,9 @@ final class Windows {
     }
 
     private Relation attachWindow(
-            Relation input, Window window, List<Map.Entry<Call, Column>> entries, BitSet neededIds) {
+            Relation unordered, Window window, List<Map.Entry<Call, Column>> entries, BitSet neededIds) {
+        RowOrders.Ordered rows = context.getRowOrders().deriveTotalOrder(unordered);
+        Relation input = rows.relation();
         // A column that is its own group key lets a predicate on it select whole partitions.
         Projection keys = context.getPlanning()
                 .materialize(
@@ -222,7 +225,7 @@ final class Windows {
             AggregateCall function = entry.getKey().function();
             if (entry.getKey().isAggregate()) {
                 aggregateColumns.add(entry.getValue());
-                aggregates.add(function);
+                aggregates.add(function.withInputOrder(rows.order()));
             } else {
                 expandedColumns.add(entry.getValue());
                 element.add(createRecord(function.arguments()));
@@ -231,10 +234,23 @@ final class Windows {
         }
         aggregateColumns.add(partition);
         aggregates.add(new AggregateCall(
-                "array_agg", List.of(createRecord(element)), false, null, partition.type(), window.order()));
-        Relation partitions = new Relation.Aggregate(
-                keys.relation(), Relations.removeDuplicates(keys.columns()), aggregateColumns, aggregates);
-        return new Relation.FlatMap(partitions, WindowFunctions.FUNCTION, arguments, false, expandedColumns);
+                        "array_agg", List.of(createRecord(element)), false, null, partition.type(), window.order())
+                .withInputOrder(rows.order()));
+        List<Column> keptColumns = Relations.concat(Relations.removeDuplicates(keys.columns()), aggregateColumns);
+        Projection partitions = context.getPlanning()
+                .renumberColumns(new Projection(
+                        new Relation.Aggregate(
+                                keys.relation(),
+                                Relations.removeDuplicates(keys.columns()),
+                                aggregateColumns,
+                                aggregates),
+                        keptColumns));
+        return new Relation.FlatMap(
+                new Relation.Extend(partitions.relation(), keptColumns, List.copyOf(partitions.columns())),
+                WindowFunctions.FUNCTION,
+                arguments,
+                false,
+                expandedColumns);
     }
 
     private static Expression createRecord(List<? extends Expression> fields) {

@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The table of one write, with the logic that INSERT, UPDATE and DELETE share. */
@@ -199,21 +198,16 @@ final class WriteTarget {
                         table.columns().stream()
                                 .map(column -> new Constant(null, column.type()))
                                 .toList());
-        List<Scope.Field> versionFields = Stream.concat(
-                        Scope.createFields("old", table, oldRow == null ? nulls.columns() : oldRow.columns()).stream(),
-                        Scope.createFields("new", table, newRow == null ? nulls.columns() : newRow.columns()).stream())
-                .map(Scope.Field::toQualifiedOnly)
-                .toList();
         List<Scope.Field> fields = Relations.concat(
                 createFields(
                         Objects.requireNonNull(newRow != null ? newRow : oldRow).columns()),
                 otherFields);
+        addVersionFields("old", oldRow == null ? nulls.columns() : oldRow.columns(), fields);
+        addVersionFields("new", newRow == null ? nulls.columns() : newRow.columns(), fields);
         SelectList list = SelectList.bindItems(
                 node.returning(),
                 new ExpressionBinder(
-                        context,
-                        outer.createChild(versionFields).createChild(fields),
-                        Clause.createRowClause("RETURNING", deferred)));
+                        context, outer.createChild(fields), Clause.createRowClause("RETURNING", deferred)));
         List<Expression> values = Relations.mapAll(list.outputs(), context::resolveUnknown);
         return new BoundWrite(
                 table.id(),
@@ -222,5 +216,14 @@ final class WriteTarget {
                         write.outputs().subList(0, StatementPlan.Write.RETURNING_ROW),
                         List.of(BoundWrite.createRow(values))),
                 Binder.describeColumns(list.names(), values));
+    }
+
+    /** Adds {@code row} as the relation {@code name}, unless one of {@code fields} has taken that name. Only an absent row has no primary key. */
+    private void addVersionFields(String name, List<Column> row, List<Scope.Field> fields) {
+        if (fields.stream().noneMatch(field -> name.equals(field.relationName()))) {
+            Scope.createFields(name, table, row)
+                    .forEach(field -> fields.add(field.toQualifiedOnly()
+                            .toOptional(row.get(table.primaryKey().getFirst()))));
+        }
     }
 }

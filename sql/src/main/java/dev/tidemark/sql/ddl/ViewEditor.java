@@ -9,7 +9,6 @@ import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.logical.Relations;
-import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.syntax.Definition;
 import java.util.List;
@@ -29,9 +28,9 @@ final class ViewEditor {
             return;
         }
         int id = replaced == null ? editor.allocateId() : replaced.id();
-        context.reserveCallSites(id);
-        BoundQuery query = new Binder(context).bindDefinitionQuery(create.query(), create.columnNames());
-        Plan plan = new Optimizer(context.getPlanning()).createPlan(query.relation(), query.outputs());
+        Binder binder = new Binder(context);
+        BoundQuery query = binder.bindDefinitionQuery(create.query(), create.columnNames());
+        Plan plan = binder.planView(query, create.materialized());
         ViewDefinition view = new ViewDefinition(
                 id,
                 create.name().name(),

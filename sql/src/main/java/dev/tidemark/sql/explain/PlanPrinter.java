@@ -355,6 +355,9 @@ public final class PlanPrinter {
 
     private Node describeTopK(Plan.TopK topK) {
         Node input = describePlan(topK.input());
+        if (topK.isSort()) {
+            return createNode("Sort by " + formatOrder(topK.order(), input), input);
+        }
         return createNode(
                 "Limit " + (topK.limit() == null ? "ALL" : formatExpression(List.of(), topK.limit()))
                         + (topK.offset() == null ? "" : " offset " + formatExpression(List.of(), topK.offset()))

@@ -53,7 +53,7 @@ final class ConstantFolder {
                 return false;
             }
         }
-        return !Intrinsics.readsContext(node) && !Intrinsics.isUnseededEntropy(node) && !Sleep.isCall(node);
+        return !Intrinsics.readsContext(node) && !node.equals(Entropy.UNSEEDED) && !Sleep.isCall(node);
     }
 
     /** {@code absorbing} is the operand value that decides the result: false for AND, true for OR. */

@@ -167,21 +167,21 @@ public final class Expressions {
 
     /** Returns whether {@code expression} has a call such as {@code random()} that {@link #seedVolatileCalls} has not seeded. */
     public static boolean isVolatile(Expression expression) {
-        return containsNode(expression, Intrinsics::isUnseededEntropy);
+        return containsNode(expression, Entropy.UNSEEDED::equals);
     }
 
     /**
      * Makes each volatile call a function of the statement's seed, a call site and {@code rowIdentity}.
      *
      * @param callSites supplies numbers that are distinct within the statement
-     * @param rowIdentity expressions of any types that together differ between input rows, such as an ordinal
+     * @param rowIdentity expressions of any types that together differ between input rows, such as a key
      */
     public static Expression seedVolatileCalls(
             Expression expression, IntSupplier callSites, List<Expression> rowIdentity) {
         return rewrite(
                 expression,
-                node -> Intrinsics.isUnseededEntropy(node)
-                        ? Intrinsics.createEntropy(callSites.getAsInt(), rowIdentity)
+                node -> node.equals(Entropy.UNSEEDED)
+                        ? new Entropy(callSites.getAsInt(), null, rowIdentity).toExpression()
                         : node);
     }
 

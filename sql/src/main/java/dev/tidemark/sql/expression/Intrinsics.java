@@ -1,13 +1,14 @@
 package dev.tidemark.sql.expression;
 
+
 import com.google.common.base.Verify;
 import com.google.common.hash.Hashing;
+
+
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -23,7 +24,7 @@ public final class Intrinsics {
     private static final String START_TIME = "$start_time";
     private static final String SEED = "$seed";
     private static final String SETTING = "$setting";
-    private static final String ENTROPY = "$entropy";
+    private static final String REPRESENTATION = "$representation";
     private static final String ROW_ID = "$row_id";
     private static final String TIME_ZONE_SETTING = "timezone";
 
@@ -31,10 +32,8 @@ public final class Intrinsics {
     public static final Expression NOW = new Expression.Call(START_TIME, List.of(), SqlType.TIMESTAMPTZ);
     /** The name of the session's time zone. */
     public static final Expression TIME_ZONE = createSetting(TIME_ZONE_SETTING);
-    /** 16 pseudorandom bytes. It cannot be evaluated before {@link Expressions#seedVolatileCalls}. */
-    public static final Expression UNSEEDED_ENTROPY = new Expression.Call(ENTROPY, List.of(), SqlType.BYTEA);
 
-    private static final Expression STATEMENT_SEED = new Expression.Call(SEED, List.of(), SqlType.INT8);
+    static final Expression STATEMENT_SEED = new Expression.Call(SEED, List.of(), SqlType.INT8);
 
     private Intrinsics() {}
 
@@ -60,6 +59,7 @@ public final class Intrinsics {
                 : new Expression.Call(RELABEL, List.of(operand), type);
     }
 
+
     /** Marks {@code value} as a literal, such as {@code 'today'}, that needs the statement context. A definition stores its value. */
     public static Expression createLiteral(Expression value) {
         return new Expression.Call(LITERAL, List.of(value), value.type());
@@ -69,15 +69,12 @@ public final class Intrinsics {
         return node instanceof Expression.Call call && call.function().equals(LITERAL);
     }
 
-    static Expression createEntropy(int callSite, List<Expression> rowIdentity) {
-        List<Expression> inputs =
-                new ArrayList<>(List.of(STATEMENT_SEED, new Expression.Constant((long) callSite, SqlType.INT4)));
-        inputs.addAll(rowIdentity);
-        return new Expression.Call(ENTROPY, List.of(new Expression.Tuple(inputs, SqlType.RECORD)), SqlType.BYTEA);
-    }
+    
 
-    static boolean isUnseededEntropy(Expression node) {
-        return UNSEEDED_ENTROPY.equals(node);
+    /** Returns bytes that are equal only for identical values of {@code operand}, so that they tell {@code 1.0} from {@code 1.00}. */
+    public static Expression createRepresentation(Expression operand) {
+        return new Expression.Call(REPRESENTATION, List.of(operand), SqlType.BYTEA);
+
     }
 
     static boolean readsContext(Expression node) {
@@ -117,7 +114,10 @@ public final class Intrinsics {
                 (row, context) -> arguments[0].evaluate(row, context) instanceof String name
                         ? findSetting(name.toLowerCase(Locale.ROOT), context)
                         : null;
-            case ENTROPY -> compileEntropy(arguments);
+            case Entropy.FUNCTION, Entropy.ASCENDING_FUNCTION -> Entropy.compileCall(call, arguments);
+            case REPRESENTATION ->
+                (row, context) -> Bytes.wrap(Row.of(ExpressionCompiler.evaluateAll(arguments, row, context))
+                        .getEncoded());
             case ROW_ID ->
                 (row, context) -> {
                     ByteBuffer key = ByteBuffer.allocate(arguments.length * Long.BYTES);
@@ -134,16 +134,5 @@ public final class Intrinsics {
         String value = context.settings().get(name);
         Verify.verify(value != null || !name.equals(TIME_ZONE_SETTING), "the statement context has no time zone");
         return value;
-    }
-
-    private static Evaluator compileEntropy(Evaluator[] arguments) {
-        if (arguments.length == 0) {
-            throw SqlException.createUnsupported("a volatile function in this position");
-        }
-        return (row, context) -> {
-            Row inputs = (Row) Objects.requireNonNull(arguments[0].evaluate(row, context));
-            return Bytes.wrap(
-                    Hashing.murmur3_128().hashBytes(inputs.getEncoded()).asBytes());
-        };
     }
 }

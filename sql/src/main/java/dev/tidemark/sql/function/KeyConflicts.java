@@ -2,6 +2,8 @@ package dev.tidemark.sql.function;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.sql.expression.Expression;
@@ -15,10 +17,21 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** The set-returning function behind ON CONFLICT DO NOTHING with several constraints. */
+/** The set-returning functions that apply ON CONFLICT to one proposed row after the other. */
 public final class KeyConflicts {
     /** Takes an array of rows and the result of {@link #encodeKeys}. Returns each row that has no key in common with an earlier returned one. */
-    public static final String FUNCTION = "$skip_conflicts";
+    public static final String SKIP_FUNCTION = "$skip_conflicts";
+
+    /**
+     * Takes an array of records and the result of {@link #encodeKeys}. A record has the proposed row, the row that has its key before the statement
+     * or NULL, and the updated version of that row, or NULL if it is not to be updated. Returns each new row, followed by the old one or by NULLs.
+     */
+    public static final String UPDATE_FUNCTION = "$update_conflicts";
+
+    public static final SqlError REPEATED_KEY = SqlError.of(
+                    SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+            .withHint(
+                    "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
 
     private KeyConflicts() {}
 
@@ -46,6 +59,32 @@ public final class KeyConflicts {
             }
         }
         return inserted.iterator();
+    }
+
+    static Iterator<Row> updateConflicts(Row arguments) {
+        if (!(arguments.get(0) instanceof Row proposals) || !(arguments.get(1) instanceof Row keys)) {
+            return Collections.emptyIterator();
+        }
+        Set<Bytes> writtenKeys = new HashSet<>();
+        Set<Bytes> releasedKeys = new HashSet<>();
+        List<Row> changes = new ArrayList<>();
+        for (Object element : proposals.getValues()) {
+            Row proposal = (Row) Objects.requireNonNull(element);
+            Row proposed = (Row) Objects.requireNonNull(proposal.get(0));
+            List<Bytes> key = encodeRowKeys(proposed, keys);
+            if (key.stream().anyMatch(writtenKeys::contains)) {
+                throw REPEATED_KEY.toException();
+            }
+            if (!(proposal.get(1) instanceof Row existing) || releasedKeys.containsAll(key)) {
+                writtenKeys.addAll(key);
+                changes.add(proposed.concat(Row.of(new Object[proposed.getWidth()])));
+            } else if (proposal.get(2) instanceof Row updated) {
+                releasedKeys.addAll(key);
+                writtenKeys.addAll(encodeRowKeys(updated, keys));
+                changes.add(updated.concat(existing));
+            }
+        }
+        return changes.iterator();
     }
 
     /** Each key starts with the index of its constraint. A key that contains NULL is omitted, because it conflicts with none. */

@@ -105,7 +105,8 @@ public final class SetFunctions {
     public static SetFunction getFunction(String identifier) {
         if (!identifier.contains(ZIP_SEPARATOR)) {
             return switch (identifier) {
-                case KeyConflicts.FUNCTION -> KeyConflicts::skipConflicts;
+                case KeyConflicts.SKIP_FUNCTION -> KeyConflicts::skipConflicts;
+                case KeyConflicts.UPDATE_FUNCTION -> KeyConflicts::updateConflicts;
                 case WindowFunctions.FUNCTION -> WindowFunctions::expandPartition;
                 default -> OVERLOADS.getImplementation(identifier);
             };

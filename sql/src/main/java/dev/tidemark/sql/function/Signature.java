@@ -2,6 +2,7 @@ package dev.tidemark.sql.function;
 
 import com.google.common.base.Splitter;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Entropy;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.value.TypeNames;
@@ -66,7 +67,7 @@ record Signature(
             switch (parameter) {
                 case "$zone" -> hiddenArguments.add(Intrinsics.TIME_ZONE);
                 case "$now" -> hiddenArguments.add(Intrinsics.NOW);
-                case "$entropy" -> hiddenArguments.add(Intrinsics.UNSEEDED_ENTROPY);
+                case "$entropy" -> hiddenArguments.add(Entropy.UNSEEDED);
                 default -> parameters.add(Formal.parseFormal(parameter.replace(VARIADIC_SUFFIX, "")));
             }
         }

@@ -20,7 +20,7 @@ public final class ColumnSets {
         return ids;
     }
 
-    static void addIds(Expression expression, BitSet ids) {
+    private static void addIds(Expression expression, BitSet ids) {
         Expressions.visitNodes(expression, node -> {
             if (node instanceof Column column) {
                 ids.set(column.index());

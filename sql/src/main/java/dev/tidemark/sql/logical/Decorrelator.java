@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Joins a relation with one that reads its columns, and returns operators that no longer do.
  *
  * <p>Where it can, it lifts the correlated predicates into the join condition, which gives the simple semi, anti and left joins.
- * Otherwise it evaluates the right input once over the <em>domain</em>, the distinct values of the correlated columns, and joins the result back.
+ * Otherwise it evaluates the right input once over the <em>domain</em>, the non-identical values of the correlated columns, and joins the result back.
  * Nested subqueries are handled from the inside out, so a column of a query further out is treated as a constant.
  */
 public final class Decorrelator {
@@ -39,7 +39,10 @@ public final class Decorrelator {
 
     /** A full join must not be correlated. */
     public Relation createJoin(JoinKind kind, Relation left, Relation right, List<Expression> conditions) {
-        return context.checkRelation(context.runNested(() -> removeCorrelation(kind, left, right, conditions)));
+        Relation join =
+                context.checkRelation(context.runNested(() -> removeCorrelation(kind, left, right, conditions)));
+        assert RelationValidator.validateSubtree(join);
+        return join;
     }
 
     private Relation removeCorrelation(JoinKind kind, Relation left, Relation right, List<Expression> conditions) {
@@ -150,6 +153,8 @@ public final class Decorrelator {
                 }
                 yield new Relation.Union(inputs, inputColumns, Relations.concat(union.columns(), domain.columns()));
             }
+            case Relation.Sort sort ->
+                new Relation.Sort(createCrossJoin(domain.relation(), sort.input()), sort.order());
             case Relation.Join join -> applyFullJoin(domain, join);
             default -> throw SqlException.createUnsupported("a system function whose arguments read columns");
         };
@@ -183,7 +188,7 @@ public final class Decorrelator {
     }
 
     private Domain createDomain(Relation original, Relation right) {
-        Relation left = Repeatability.breakAllTies(original);
+        Relation left = Repeatability.breakAllTies(context, original);
         BitSet readIds = Relations.collectAllIds(right);
         List<Column> correlated = Relations.getOutputs(left).stream()
                 .filter(column -> readIds.get(column.index()))
@@ -191,15 +196,19 @@ public final class Decorrelator {
         Relation source = findDomainSource(left, ColumnSets.collectIds(correlated));
         if (Repeatability.hasUnrepeatableNumbers(source)) {
             throw SqlException.createUnsupported(
-                    "this correlated subquery over rows that a volatile function or an identity column produces");
+                    "this correlated subquery over rows that uuidv7() or an identity column numbers");
         }
-        Projection values = context.copy(new Projection(Relations.createDistinct(source, correlated), correlated));
+        // Equal values, such as '1 mon' and '30 days', may give different results.
+        List<Expression> keys = EqualValues.appendRepresentations(correlated);
+        Projection sourceKeys = context.materialize(source, keys);
+        Projection values = context.copy(new Projection(
+                Relations.createDistinct(sourceKeys.relation(), sourceKeys.columns()), sourceKeys.columns()));
         BitSet notNullIds = RelationProperties.findNotNullColumns(left);
-        List<Expression> conditions = IntStream.range(0, correlated.size())
+        List<Expression> conditions = IntStream.range(0, keys.size())
                 .mapToObj(index -> new EquiCondition(
                                 values.columns().get(index),
-                                correlated.get(index),
-                                !notNullIds.get(correlated.get(index).index()))
+                                keys.get(index),
+                                !ColumnSets.readsOnly(keys.get(index), notNullIds))
                         .toPredicate())
                 .toList();
         return new Domain(
@@ -215,7 +224,7 @@ public final class Decorrelator {
      */
     private static Relation findDomainSource(Relation relation, BitSet ids) {
         boolean isSkippable = switch (relation) {
-            case Relation.Extend _, Relation.Ordinal _ -> true;
+            case Relation.Extend _, Relation.Ordinal _, Relation.Sort _ -> true;
             case Relation.Join join when join.kind() == JoinKind.FULL -> false;
             case Relation.Join join
             when join.kind() == JoinKind.LEFT

@@ -74,14 +74,16 @@ public final class PlanImporter {
                                 input.columns().get(key.column()), key.descending(), key.nullsFirst()))
                         .toList();
                 yield new Projection(
-                        new Relation.TopK(
-                                input.relation(),
-                                topK.groupColumns().stream()
-                                        .map(input.columns()::get)
-                                        .toList(),
-                                Repeatability.breakTies(order, input.columns()),
-                                topK.limit(),
-                                topK.offset()),
+                        topK.isSort()
+                                ? new Relation.Sort(input.relation(), order)
+                                : new Relation.TopK(
+                                        input.relation(),
+                                        topK.groupColumns().stream()
+                                                .map(input.columns()::get)
+                                                .toList(),
+                                        Repeatability.breakTies(order, input.columns()),
+                                        topK.limit(),
+                                        topK.offset()),
                         input.columns());
             }
             case Plan.Union union ->
@@ -91,7 +93,8 @@ public final class PlanImporter {
                 Projection input = importPlan(ordinal.input());
                 Column column = context.createColumn(SqlType.INT8);
                 yield new Projection(
-                        new Relation.Ordinal(input.relation(), ordinal.sequenceId(), column),
+                        new Relation.Ordinal(
+                                new RowOrders(context).sortRows(input.relation()), ordinal.sequenceId(), column),
                         Relations.concat(input.columns(), List.of(column)));
             }
         };

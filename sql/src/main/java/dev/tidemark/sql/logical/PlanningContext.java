@@ -12,6 +12,7 @@ import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.view.ViewFragment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -44,6 +45,16 @@ public final class PlanningContext {
             return new Plan.Scan(table.id(), access, filter, table.getColumnTypes());
         }
         return runNested(() -> viewCatalog.getFragment(table.id()).createScan(access, filter, viewCatalog));
+    }
+
+    /** Returns columns in which no two rows of {@code scan} are equal, or null if it is a view fragment that may repeat rows. */
+    @Nullable
+    List<Column> findKey(Relation.Scan scan) {
+        if (scan.table().kind() != TableKind.VIEW_FRAGMENT) {
+            return scan.getColumns(scan.table().primaryKey());
+        }
+        ViewFragment fragment = viewCatalog.getFragment(scan.table().id());
+        return fragment.layout() == null ? null : scan.columns().subList(0, fragment.getGroupWidth());
     }
 
     public Column createColumn(SqlType type) {
@@ -81,8 +92,14 @@ public final class PlanningContext {
                 Relations.createExtend(input, List.copyOf(computed.values()), List.copyOf(computed.keySet())), columns);
     }
 
-    /** Returns a copy in which each column that the tree defines has a new id. */
+    /** Returns a copy for evaluation beside {@code original}, in which each column that the tree defines has a new id. */
     public Projection copy(Projection original) {
+        assert RelationValidator.validateRepeatability(original.relation());
+        return renumberColumns(original);
+    }
+
+    /** Returns a replacement for {@code original}, in which each column that the tree defines has a new id. */
+    public Projection renumberColumns(Projection original) {
         checkRelation(original.relation());
         Map<Integer, Column> renaming = new HashMap<>();
         addRenaming(original.relation(), renaming);

@@ -46,7 +46,7 @@ final class PredicateLifter {
                                 new Relation.Join(join.kind(), left.relation(), join.right(), join.conditions()),
                                 left.predicates());
             }
-            case Relation.Extend _, Relation.FlatMap _, Relation.Ordinal _ -> {
+            case Relation.Extend _, Relation.FlatMap _, Relation.Ordinal _, Relation.Sort _ -> {
                 Lifted input = readsOuter(relation)
                         ? null
                         : liftPredicates(Relations.getInputs(relation).getFirst());
@@ -107,7 +107,7 @@ final class PredicateLifter {
         ungroupedIds.andNot(ColumnSets.collectIds(groupColumns));
         List<Expression> predicates = new ArrayList<>();
         for (Expression predicate : lifted.predicates()) {
-            if (!ColumnSets.readsAny(predicate, ungroupedIds)) {
+            if (!ColumnSets.readsAny(predicate, ungroupedIds) && !EqualValues.canDistinguish(predicate, innerIds)) {
                 predicates.add(predicate);
                 continue;
             }

@@ -42,6 +42,7 @@ public sealed interface Relation {
     record Aggregate(Relation input, List<Column> keys, List<Column> columns, List<AggregateCall> calls)
             implements Relation {}
 
+    /** Without groups, {@code limit} and {@code offset}, it sorts the rows. */
     record TopK(
             Relation input,
             List<Column> groupColumns,
@@ -49,6 +50,9 @@ public sealed interface Relation {
             @Nullable Expression limit,
             @Nullable Expression offset)
             implements Relation {}
+
+    /** Defines the order of the rows for {@link RowOrders}, and does not itself sort them. The keys of {@code order} are input columns. */
+    record Sort(Relation input, List<AggregateCall.Ordering> order) implements Relation {}
 
     /** UNION ALL. {@code inputColumns} holds, for each input, the sources of {@code columns}. */
     record Union(List<Relation> inputs, List<List<Column>> inputColumns, List<Column> columns) implements Relation {}

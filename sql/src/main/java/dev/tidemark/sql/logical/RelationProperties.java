@@ -18,6 +18,7 @@ public final class RelationProperties {
             case Relation.Aggregate aggregate -> aggregate.keys().isEmpty();
             case Relation.Extend extend -> hasExactlyOneRow(extend.input());
             case Relation.Ordinal ordinal -> hasExactlyOneRow(ordinal.input());
+            case Relation.Sort sort -> hasExactlyOneRow(sort.input());
             case Relation.Join join ->
                 join.kind() == JoinKind.INNER
                         && join.conditions().isEmpty()
@@ -37,6 +38,7 @@ public final class RelationProperties {
             case Relation.Filter filter -> isUniqueOn(filter.input(), ids);
             case Relation.Extend extend -> isUniqueOn(extend.input(), ids);
             case Relation.Ordinal ordinal -> isUniqueOn(ordinal.input(), ids);
+            case Relation.Sort sort -> isUniqueOn(sort.input(), ids);
             case Relation.TopK topK ->
                 isUniqueOn(topK.input(), ids)
                         || (topK.limit() instanceof Constant limit
@@ -79,5 +81,10 @@ public final class RelationProperties {
             default -> Relations.getInputs(relation).forEach(input -> ids.or(findNotNullColumns(input)));
         }
         return ids;
+    }
+
+    /** Returns whether {@code relation} reads a stored table, or may do so once its correlation is removed. */
+    public static boolean dependsOnTables(Relation relation) {
+        return Relations.containsNode(relation, Relation.Scan.class::isInstance) || Relations.isCorrelated(relation);
     }
 }

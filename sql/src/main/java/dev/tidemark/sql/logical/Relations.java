@@ -8,9 +8,12 @@ import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan.JoinKind;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,7 @@ public final class Relations {
             case Relation.Join join -> List.of(join.left(), join.right());
             case Relation.Aggregate aggregate -> List.of(aggregate.input());
             case Relation.TopK topK -> List.of(topK.input());
+            case Relation.Sort sort -> List.of(sort.input());
             case Relation.Union union -> union.inputs();
             case Relation.Ordinal ordinal -> List.of(ordinal.input());
         };
@@ -68,7 +72,7 @@ public final class Relations {
     /** Returns the columns that this operator creates. */
     public static List<Column> getDefinedColumns(Relation relation) {
         return switch (relation) {
-            case Relation.Filter _, Relation.Join _, Relation.TopK _ -> List.of();
+            case Relation.Filter _, Relation.Join _, Relation.TopK _, Relation.Sort _ -> List.of();
             case Relation.Values values -> values.columns();
             case Relation.Input input -> input.columns();
             case Relation.Scan scan -> scan.columns();
@@ -104,12 +108,30 @@ public final class Relations {
 
     /** Returns the ids that the expressions of this operator mention, without those of its inputs' expressions. */
     public static BitSet collectOwnIds(Relation relation) {
-        BitSet ids = new BitSet();
+        return ColumnSets.collectIds(listOwnExpressions(relation));
+    }
+
+    /** Returns whether the tree reads a column that it does not define. */
+    public static boolean isCorrelated(Relation relation) {
+        BitSet ids = collectAllIds(relation);
+        visitNodes(relation, node -> ids.andNot(ColumnSets.collectIds(getDefinedColumns(node))));
+        return !ids.isEmpty();
+    }
+
+    /** Passes every operator to {@code visitor}, parents first. */
+    public static void visitNodes(Relation relation, Consumer<Relation> visitor) {
+        visitor.accept(relation);
+        getInputs(relation).forEach(input -> visitNodes(input, visitor));
+    }
+
+    /** Returns the expressions of this operator, column definitions included, without those of its inputs. */
+    public static List<Expression> listOwnExpressions(Relation relation) {
+        List<Expression> expressions = new ArrayList<>();
         mapParts(relation, UnaryOperator.identity(), expression -> {
-            ColumnSets.addIds(expression, ids);
+            expressions.add(expression);
             return expression;
         });
-        return ids;
+        return expressions;
     }
 
     /** Returns every id that the tree defines or reads. */
@@ -191,6 +213,7 @@ public final class Relations {
                         mapOrder(topK.order(), mapper),
                         mapOptional(topK.limit(), mapper),
                         mapOptional(topK.offset(), mapper));
+            case Relation.Sort sort -> new Relation.Sort(inputs.apply(sort.input()), mapOrder(sort.order(), mapper));
             case Relation.Union union ->
                 new Relation.Union(
                         union.inputs().stream().map(inputs).toList(),
@@ -220,6 +243,24 @@ public final class Relations {
                 .map(ordering -> new AggregateCall.Ordering(
                         mapper.apply(ordering.key()), ordering.descending(), ordering.nullsFirst()))
                 .toList();
+    }
+
+    /** Returns the ascending order by {@code keys}. */
+    public static List<AggregateCall.Ordering> createOrder(List<? extends Expression> keys) {
+        return keys.stream()
+                .map(key -> new AggregateCall.Ordering(key, false, false))
+                .toList();
+    }
+
+    /** Returns {@code order}, followed by the elements of {@code tieBreakers} whose keys it lacks. */
+    public static List<AggregateCall.Ordering> appendOrder(
+            List<AggregateCall.Ordering> order, List<AggregateCall.Ordering> tieBreakers) {
+        Set<Expression> keys = new HashSet<>(getSortKeys(order));
+        return concat(
+                order,
+                tieBreakers.stream()
+                        .filter(ordering -> keys.add(ordering.key()))
+                        .toList());
     }
 
     public static List<Expression> getSortKeys(List<AggregateCall.Ordering> order) {

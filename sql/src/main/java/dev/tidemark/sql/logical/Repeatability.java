@@ -2,9 +2,8 @@ package dev.tidemark.sql.logical;
 
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.AggregateCall;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Makes sure that two copies of a relation have the same rows, although each is optimized and evaluated by itself. */
 public final class Repeatability {
@@ -13,26 +12,35 @@ public final class Repeatability {
     /** Appends {@code columns} to {@code order}, so that a LIMIT keeps the same rows whichever columns its reader uses. */
     public static List<AggregateCall.Ordering> breakTies(
             List<AggregateCall.Ordering> order, List<? extends Expression> columns) {
-        Set<Expression> keys = new HashSet<>(Relations.getSortKeys(order));
-        return Relations.concat(
-                order,
-                columns.stream()
-                        .filter(keys::add)
-                        .map(column -> new AggregateCall.Ordering(column, false, false))
-                        .toList());
+        return Relations.appendOrder(order, Relations.createOrder(columns));
     }
 
     /** Gives every LIMIT in the tree a total order. */
-    public static Relation breakAllTies(Relation relation) {
-        Relation mapped = Relations.mapInputs(relation, Repeatability::breakAllTies);
-        return mapped instanceof Relation.TopK topK
-                ? new Relation.TopK(
-                        topK.input(),
-                        topK.groupColumns(),
-                        breakTies(topK.order(), Relations.getOutputs(topK.input())),
-                        topK.limit(),
-                        topK.offset())
-                : mapped;
+    public static Relation breakAllTies(PlanningContext context, Relation relation) {
+        return mapLimits(
+                orderLimits(context, relation),
+                topK -> withInput(
+                        topK,
+                        new RowOrders.Ordered(
+                                topK.input(), breakTies(topK.order(), Relations.getOutputs(topK.input())))));
+    }
+
+    /** States the order of each LIMIT that relies on the order in which its rows arrive, before anything breaks its ties by value. */
+    public static Relation orderLimits(PlanningContext context, Relation relation) {
+        return mapLimits(
+                relation,
+                topK -> topK.order().isEmpty()
+                        ? withInput(topK, new RowOrders(context).deriveOrder(topK.input()))
+                        : topK);
+    }
+
+    private static Relation mapLimits(Relation relation, UnaryOperator<Relation.TopK> mapper) {
+        Relation mapped = Relations.mapInputs(relation, input -> mapLimits(input, mapper));
+        return mapped instanceof Relation.TopK topK ? mapper.apply(topK) : mapped;
+    }
+
+    private static Relation.TopK withInput(Relation.TopK topK, RowOrders.Ordered input) {
+        return new Relation.TopK(input.relation(), topK.groupColumns(), input.order(), topK.limit(), topK.offset());
     }
 
     /** Returns whether the tree takes values from a sequence, or numbers rows that arrive in no fixed order. */

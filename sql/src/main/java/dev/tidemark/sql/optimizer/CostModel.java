@@ -41,6 +41,7 @@ final class CostModel {
             case Relation.Filter filter -> estimateFilter(filter);
             case Relation.Extend extend -> estimate(extend.input());
             case Relation.Ordinal ordinal -> estimate(ordinal.input());
+            case Relation.Sort sort -> estimate(sort.input());
             case Relation.FlatMap flatMap -> scaleRows(estimate(flatMap.input()), UNKNOWN_ROW_COUNT);
             case Relation.Join join ->
                 estimateJoin(join, Relations.getOutputIds(join.right()), estimate(join.left()), estimate(join.right()));
@@ -141,7 +142,12 @@ final class CostModel {
                         .sum();
             case Relation.Values _, Relation.Input _, Relation.SystemScan _, Relation.Ordinal _ ->
                 Double.POSITIVE_INFINITY;
-            case Relation.Filter _, Relation.Extend _, Relation.FlatMap _, Relation.Aggregate _, Relation.Join _ ->
+            case Relation.Filter _,
+                    Relation.Extend _,
+                    Relation.FlatMap _,
+                    Relation.Aggregate _,
+                    Relation.Join _,
+                    Relation.Sort _ ->
                 estimateRowsPerLookup(Relations.getInputs(relation).getFirst(), keyIds);
         };
     }

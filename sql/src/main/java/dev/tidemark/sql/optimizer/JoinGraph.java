@@ -75,6 +75,7 @@ final class JoinGraph {
                             Relation.UNIT, values.columns(), values.rows().getFirst()));
                 }
             }
+            case Relation.Sort sort -> addRelation(sort.input());
             case Relation.Join join -> addJoin(reduceOuterJoin(join));
             default -> leaves.add(new Leaf(JoinKind.INNER, relation, List.of()));
         }

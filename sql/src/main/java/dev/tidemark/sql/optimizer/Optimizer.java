@@ -5,12 +5,15 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.EqualValues;
 import dev.tidemark.sql.logical.PlanImporter;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.RelationValidator;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.PlanValidator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -34,8 +37,13 @@ public final class Optimizer {
 
     /** Returns a plan whose columns are {@code outputs}, evaluated over the rows of {@code relation}. */
     public Plan createPlan(Relation relation, List<? extends Expression> outputs) {
-        Relation optimized = optimize(context.checkRelation(relation), List.of());
-        return new PlanEmitter(context).emitPlan(context.checkRelation(optimized), outputs);
+        context.checkRelation(relation);
+        assert RelationValidator.validateStatement(relation, outputs);
+        Relation optimized = context.checkRelation(optimize(relation, List.of()));
+        assert RelationValidator.validateStatement(optimized, outputs);
+        Plan plan = new PlanEmitter(context).emitPlan(optimized, outputs);
+        assert PlanValidator.validatePlan(plan);
+        return plan;
     }
 
     /** Returns an optimized relation that is equivalent to {@code relation} filtered by {@code predicates}. */
@@ -63,7 +71,11 @@ public final class Optimizer {
 
     private Relation pushIntoGroups(Relation relation, List<Column> groupColumns, List<Expression> predicates) {
         BitSet groupIds = ColumnSets.collectIds(groupColumns);
-        return pushIntoInputs(relation, predicates, predicate -> ColumnSets.readsOnly(predicate, groupIds));
+        return pushIntoInputs(
+                relation,
+                predicates,
+                predicate ->
+                        ColumnSets.readsOnly(predicate, groupIds) && !EqualValues.canDistinguish(predicate, groupIds));
     }
 
     private Relation pushIntoInputs(Relation relation, List<Expression> predicates, Predicate<Expression> isPushable) {

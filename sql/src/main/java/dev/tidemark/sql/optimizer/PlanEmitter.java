@@ -82,6 +82,7 @@ final class PlanEmitter {
             case Relation.Join join -> emitJoin(join, neededIds);
             case Relation.Aggregate aggregate -> emitAggregate(aggregate, neededIds);
             case Relation.TopK topK -> emitTopK(topK, neededIds);
+            case Relation.Sort sort -> emitRelation(sort.input(), neededIds);
             case Relation.Union union -> {
                 List<Integer> positions = findNeededPositions(union.columns(), neededIds);
                 List<Plan> inputs = IntStream.range(0, union.inputs().size())

@@ -2,6 +2,7 @@ package dev.tidemark.sql.plan;
 
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.logical.Relations;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,23 @@ public record AggregateCall(
     /** Returns an aggregate that yields the value of {@code argument} in a group of one row. */
     public static AggregateCall createAnyValue(Expression argument) {
         return new AggregateCall("min", List.of(argument), false, null, argument.type());
+    }
+
+    /** Returns whether {@code function} combines its input rows in an order. */
+    public static boolean isOrdered(String function) {
+        return function.equals("string_agg") || function.equals("array_agg");
+    }
+
+    /** Returns whether the result depends on the order of the rows that {@code order} does not separate. */
+    public boolean followsInputOrder() {
+        return isOrdered(function) && !distinct;
+    }
+
+    /** Breaks ties by {@code inputOrder}, so that all calls over the same rows see them in the same order. */
+    public AggregateCall withInputOrder(List<Ordering> inputOrder) {
+        return followsInputOrder()
+                ? new AggregateCall(function, arguments, false, filter, type, Relations.appendOrder(order, inputOrder))
+                : this;
     }
 
     /** Returns every expression that is evaluated for an input row. */

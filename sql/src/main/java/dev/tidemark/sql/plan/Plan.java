@@ -106,6 +106,11 @@ public sealed interface Plan {
             @Nullable Expression limit,
             @Nullable Expression offset)
             implements Plan {
+        /** Returns whether it keeps all rows, and only yields those of its first evaluation in order. */
+        public boolean isSort() {
+            return groupColumns.isEmpty() && limit == null && offset == null;
+        }
+
         @Override
         public List<SqlType> types() {
             return input.types();
@@ -123,7 +128,7 @@ public sealed interface Plan {
 
     /**
      * Appends a bigint that is unique for each occurrence of a row and is retracted with it. It is the next value of the
-     * sequence {@code sequenceId}, or else arbitrary; over a constant input it counts from 1. Row ids, identities and random values use it.
+     * sequence {@code sequenceId}, or else arbitrary; over a constant input it counts from 1. Row ids and identities use it.
      */
     @Tag(0x75D2C64D)
     record Ordinal(Plan input, @Nullable Integer sequenceId) implements Plan {

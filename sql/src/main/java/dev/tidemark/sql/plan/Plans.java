@@ -5,6 +5,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.logical.Relations;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -51,14 +52,12 @@ public final class Plans {
         return containsNode(plan, node -> node instanceof Plan.Scan || node instanceof Plan.ViewScan);
     }
 
+
     /** Passes every expression of every node to {@code visitor}. */
     public static void visitExpressions(Plan plan, Consumer<Expression> visitor) {
         visitNodes(
                 plan,
-                node -> mapNode(node, UnaryOperator.identity(), expression -> {
-                    visitor.accept(expression);
-                    return expression;
-                }));
+                node -> listOwnExpressions(node).forEach(visitor));
     }
 
     /** Returns the union of {@link Expressions#collectSettings} over the expressions of {@code plan}. */
@@ -77,8 +76,26 @@ public final class Plans {
                         .withHint(
                                 "Select the time as a column and filter by it when reading, or compare it with a constant.")
                         .toException();
-            }
+            } }); }
+
+/** Returns whether the output of the root of {@code plan} depends on the order in which its input rows arrive. */
+    public static boolean dependsOnArrivalOrder(Plan plan) {
+        return plan instanceof Plan.Ordinal
+                || (plan instanceof Plan.TopK topK
+                        && topK.order().isEmpty()
+                        && topK.groupColumns().isEmpty()
+                        && !topK.types().isEmpty());
+    }
+
+    /** Returns the expressions of the root of {@code plan}. */
+    public static List<Expression> listOwnExpressions(Plan plan) {
+        List<Expression> expressions = new ArrayList<>();
+        mapNode(plan, UnaryOperator.identity(), expression -> {
+            expressions.add(expression);
+            return expression;
         });
+        return expressions;
+
     }
 
     /** Returns the input column such that selecting on it is the same as selecting on the output {@code column}, or -1. */

@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.logical.EqualValues;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
@@ -58,20 +59,12 @@ public record AggregateLayout(int groupWidth, List<Expression> keys, List<Expres
                 groupWidth, new ArrayList<>(aggregate.keys()), new ArrayList<>(), new ArrayList<>());
         for (int index = 0; index < groupWidth; index++) {
             // The least representation keeps the output independent of the order in which 1.0 and 1.00 arrived.
-            boolean ambiguous = hasAmbiguousValues(aggregate.keys().get(index).type());
+            boolean ambiguous =
+                    EqualValues.canDiffer(aggregate.keys().get(index).type());
             layout.outputs.add(ambiguous ? new Extreme(index, false) : new GroupKey(index));
         }
         aggregate.aggregates().forEach(call -> layout.outputs.add(layout.addCall(call)));
         return layout;
-    }
-
-    /** Returns whether {@code type} has values that are equal but display differently. */
-    public static boolean hasAmbiguousValues(SqlType type) {
-        return switch (type.kind()) {
-            case NUMERIC -> type.precision() < 0;
-            case FLOAT4, FLOAT8, INTERVAL, JSONB, RECORD -> true;
-            default -> false;
-        };
     }
 
     /** Returns the number of value keys if only their least and greatest values are needed, and otherwise 0. */

@@ -11,6 +11,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.logical.EqualValues;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
@@ -146,7 +147,7 @@ final class FragmentPlanner {
             tuple.elements().forEach(element -> addDiscriminators(element, columns));
         } else if (key instanceof Expression.Case choice && key.type().kind() == TypeKind.RECORD) {
             choice.results().forEach(result -> addDiscriminators(result, columns));
-        } else if (key.type().kind() != TypeKind.RECORD && AggregateLayout.hasAmbiguousValues(key.type())) {
+        } else if (key.type().kind() != TypeKind.RECORD && EqualValues.canDiffer(key.type())) {
             Expression text = Functions.BUILT_IN.castExpression(key, SqlType.TEXT, CastContext.EXPLICIT);
             columns.add(Expressions.bindContext(text, StatementContext.EMPTY));
         }

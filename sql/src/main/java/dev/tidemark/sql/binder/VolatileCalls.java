@@ -1,0 +1,119 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Entropy;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Decides for which rows the volatile calls of one statement have separate values. A call starts with the identity of the rows of its own
+ * query level. As in PostgreSQL, a subquery that reads an outer row is evaluated again for each such row, so its calls get that row's identity too.
+ * The calls of a WITH query, or of a subquery in an expression, keep their values until a column that this query itself reads changes.
+ */
+final class VolatileCalls {
+    private static final String ASCENDING_FUNCTION_PREFIX = "uuidv7(";
+    private static final Expression NO_ROW_NUMBER = new Constant(0L, SqlType.INT8);
+
+    /** For each call site in a query that keeps its values, the ids that this query mentions. */
+    private final Map<Integer, BitSet> cachedQueryIdsByCallSite = new HashMap<>();
+
+    private int callSiteCount;
+
+    int allocateCallSite() {
+        return callSiteCount++;
+    }
+
+    boolean isEmpty() {
+        return callSiteCount == 0;
+    }
+
+    /** Makes each unseeded call in {@code expression} a function of the row of {@code clause}. The values of {@code uuidv7()} ascend with the rows. */
+    Expression seedCalls(Expression expression, Clause clause) {
+        return Expressions.rewrite(
+                expression,
+                node -> node instanceof Expression.Call call && call.arguments().contains(Entropy.UNSEEDED)
+                        ? Expressions.mapChildren(
+                                call,
+                                argument -> argument.equals(Entropy.UNSEEDED)
+                                        ? createEntropy(call, clause).toExpression()
+                                        : argument)
+                        : node);
+    }
+
+    private Entropy createEntropy(Expression.Call call, Clause clause) {
+        if (!call.function().startsWith(ASCENDING_FUNCTION_PREFIX)) {
+            return new Entropy(allocateCallSite(), null, clause.createRowIdentity());
+        }
+        if (clause.rowIdentity() != null) {
+            return new Entropy(allocateCallSite(), NO_ROW_NUMBER, clause.rowIdentity());
+        }
+        List<Column> columns = clause.requireDeferred().addRowNumber();
+        return new Entropy(allocateCallSite(), columns.getFirst(), List.of(columns.getLast()));
+    }
+
+    /** Gives the calls of one reference to a view their own call sites. */
+    Relation renumberCalls(Relation view) {
+        Map<Integer, Integer> callSites = new HashMap<>();
+        return Relations.mapExpressions(
+                view,
+                expression -> Entropy.mapAll(
+                        expression,
+                        entropy -> new Entropy(
+                                callSites.computeIfAbsent(entropy.callSite(), _ -> allocateCallSite()),
+                                entropy.rowNumber(),
+                                entropy.rowIdentity())));
+    }
+
+    /** Makes the calls in {@code query} keep their values until an outer column that it reads changes. */
+    void cacheCalls(BoundQuery query) {
+        if (!isEmpty()) {
+            BitSet ids = query.collectAllIds();
+            collectCallSites(query).forEach(callSite -> cachedQueryIdsByCallSite.putIfAbsent(callSite, ids));
+        }
+    }
+
+    /** Returns {@code query}, which reads some of {@code outerIds}, with separate values for each outer row. {@code outerIdentity} is called at most once. */
+    BoundQuery repeatCalls(BoundQuery query, BitSet outerIds, Supplier<List<Expression>> outerIdentity) {
+        Set<Integer> callSites = collectCallSites(query);
+        callSites.removeIf(callSite ->
+                !cachedQueryIdsByCallSite.getOrDefault(callSite, outerIds).intersects(outerIds));
+        if (callSites.isEmpty()) {
+            return query;
+        }
+        cachedQueryIdsByCallSite.keySet().removeAll(callSites);
+        List<Expression> identity = outerIdentity.get();
+        return query.mapExpressions(expression -> Entropy.mapAll(
+                expression,
+                entropy -> callSites.contains(entropy.callSite())
+                        ? new Entropy(
+                                entropy.callSite(),
+                                entropy.rowNumber(),
+                                Relations.concat(entropy.rowIdentity(), identity))
+                        : entropy));
+    }
+
+    /** Returns {@code expression} without what tells its volatile calls from others with the same text. */
+    static Expression removeSeeds(Expression expression) {
+        return Expressions.rewrite(expression, node -> Entropy.match(node) == null ? node : Entropy.UNSEEDED);
+    }
+
+    private static Set<Integer> collectCallSites(BoundQuery query) {
+        Set<Integer> callSites = new HashSet<>();
+        query.mapExpressions(expression -> Entropy.mapAll(expression, entropy -> {
+            callSites.add(entropy.callSite());
+            return entropy;
+        }));
+        return callSites;
+    }
+}
