@@ -19,7 +19,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "queries.sql, true",
         "index-paths.sql, false",
         "migrations.sql, false",
-        "windows.sql, false"
+        "windows.sql, false",
+        "evaluation.sql, false"
     })
     void agreesWithPostgres(String scriptName, boolean usesSimpleQueries) throws IOException, SQLException {
         SoftAssertions differences = new SoftAssertions();
@@ -30,7 +31,7 @@ class ScriptedStatementTest extends ThreeNodeFixture {
             for (String text :
                     Resources.readLines(Resources.getResource(getClass(), scriptName), StandardCharsets.UTF_8)) {
                 boolean isOrdered = text.matches(".* ORDER BY [^)]*");
-                StatementOutcome expected = StatementOutcome.execute(databases.getPostgres(), text, isOrdered);
+                StatementOutcome expected = StatementOutcome.execute(databases.getPostgres(), text.replace("/* Tidemark only */ MATERIALIZED", ""), isOrdered);
                 StatementOutcome actual = StatementOutcome.execute(databases.getTidemark(), text, isOrdered);
                 if (!actual.agreesWith(expected)) {
                     differences.fail("%s%nexpected %s%nbut was %s", text, expected, actual);
