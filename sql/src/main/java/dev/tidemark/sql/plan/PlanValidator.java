@@ -66,7 +66,9 @@ public final class PlanValidator {
     }
 
     private static long countUnrepeatableNodes(Plan plan) {
-if (plan instanceof Plan.Project(Plan.TopK topK, List<Expression> outputs) && outputs.isEmpty()) { return countUnrepeatableNodes(topK.input()); }
+        if (plan instanceof Plan.Project(Plan.TopK topK, List<Expression> outputs) && outputs.isEmpty()) {
+            return countUnrepeatableNodes(topK.input());
+        }
         return (Plans.dependsOnArrivalOrder(plan) && Plans.readsTables(plan) ? 1 : 0)
                 + Plans.getInputs(plan).stream()
                         .mapToLong(PlanValidator::countUnrepeatableNodes)

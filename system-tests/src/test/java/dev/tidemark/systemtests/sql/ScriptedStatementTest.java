@@ -31,7 +31,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
             for (String text :
                     Resources.readLines(Resources.getResource(getClass(), scriptName), StandardCharsets.UTF_8)) {
                 boolean isOrdered = text.matches(".* ORDER BY [^)]*");
-                StatementOutcome expected = StatementOutcome.execute(databases.getPostgres(), text.replace("/* Tidemark only */ MATERIALIZED", ""), isOrdered);
+                StatementOutcome expected = StatementOutcome.execute(
+                        databases.getPostgres(), text.replace("/* Tidemark only */ MATERIALIZED", ""), isOrdered);
                 StatementOutcome actual = StatementOutcome.execute(databases.getTidemark(), text, isOrdered);
                 if (!actual.agreesWith(expected)) {
                     differences.fail("%s%nexpected %s%nbut was %s", text, expected, actual);
