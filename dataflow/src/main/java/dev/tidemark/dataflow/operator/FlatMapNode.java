@@ -11,10 +11,14 @@ import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.function.SetFunction;
 import dev.tidemark.sql.function.SetFunctions;
+import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.view.LinearPlan;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the rows of a set-returning function to each input row. They are generated on demand. */
@@ -25,8 +29,16 @@ final class FlatMapNode extends LinearNode {
     private final int inputWidth;
     private final int width;
 
-    FlatMapNode(Node input, Plan.FlatMap plan) {
+    /** The input columns that are output. The others become NULL, so that no row carries the array that it stems from. */
+    private final BitSet outputColumns;
+
+    /** {@code consumer} is the operator that reads the rows of {@code plan}. */
+    FlatMapNode(Node input, Plan.FlatMap plan, Plan consumer) {
         super(input);
+        outputColumns = ColumnSets.collectIds(
+                consumer instanceof Plan.Project project
+                        ? project.expressions()
+                        : LinearPlan.createColumns(plan.types()));
         function = SetFunctions.getFunction(plan.function());
         arguments = ExpressionCompiler.compileAll(plan.arguments());
         withOrdinality = plan.withOrdinality();
@@ -56,6 +68,9 @@ final class FlatMapNode extends LinearNode {
         Cancellation cancellation = execution.getEnvironment().getCancellation();
         return new AbstractIterator<>() {
             private @Nullable Iterator<Row> generated;
+            private final Row prefix = Row.of(IntStream.range(0, inputWidth)
+                    .mapToObj(column -> outputColumns.get(column) ? row.get(column) : null)
+                    .toArray());
             private long position;
 
             @Override
@@ -69,7 +84,7 @@ final class FlatMapNode extends LinearNode {
                     if (!generated.hasNext()) {
                         return endOfData();
                     }
-                    Row output = inputWidth == 0 ? generated.next() : row.concat(generated.next());
+                    Row output = inputWidth == 0 ? generated.next() : prefix.concat(generated.next());
                     return new Update(withOrdinality ? output.concat(Row.of(++position)) : output, update.diff());
                 } catch (SqlException e) {
                     generated = Collections.emptyIterator();

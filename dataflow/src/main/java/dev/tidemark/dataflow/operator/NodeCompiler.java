@@ -58,8 +58,20 @@ public final class NodeCompiler {
             case Plan.Scan scan -> compileScan(scan, keyColumns, ScanNode::createForRows);
             case Plan.Filter filter ->
                 new FilterNode(input.get(), filter.predicate(), plan.types().size());
+            case Plan.Project project
+            when project.input() instanceof Plan.FlatMap flatMap ->
+                compileProject(
+                        project,
+                        keyColumns,
+                        new FlatMapNode(
+                                compile(
+                                        flatMap.input(),
+                                        mapToInput(flatMap, mapToInput(project, keyColumns)),
+                                        constant),
+                                flatMap,
+                                project));
             case Plan.Project project -> compileProject(project, keyColumns, input.get());
-            case Plan.FlatMap flatMap -> new FlatMapNode(input.get(), flatMap);
+            case Plan.FlatMap flatMap -> new FlatMapNode(input.get(), flatMap, flatMap);
             case Plan.Ordinal ordinal ->
                 new OrdinalNode(
                         input.get(),

@@ -50,7 +50,7 @@ final class TopKCompiler {
                 || !isReadInOrder(driver, scanOrder.getFirst())) {
             return createNode(reduceOnReplicas(wholeInput.get(), order), order, 0);
         }
-        UnaryOperator<Node> pipeline = compilePipeline(topK.input());
+        UnaryOperator<Node> pipeline = compilePipeline(topK.input(), topK);
         return createNode(
                 new TopRowsNode(compiler.createAccess(driver, List.of()), scanOrder, window, pipeline),
                 order,
@@ -120,7 +120,7 @@ final class TopKCompiler {
     }
 
     /** Compiles the operators from the driving scan up to {@code plan}, as a function of the node that reads the scan. */
-    private UnaryOperator<Node> compilePipeline(Plan plan) {
+    private UnaryOperator<Node> compilePipeline(Plan plan, Plan consumer) {
         Plan input = findDrivingInput(plan);
         if (input == null) {
             Expression filter = LinearPlan.collapse(plan).getFilter();
@@ -128,11 +128,11 @@ final class TopKCompiler {
                     ? UnaryOperator.identity()
                     : scan -> new FilterNode(scan, filter, plan.types().size());
         }
-        UnaryOperator<Node> below = compilePipeline(input);
+        UnaryOperator<Node> below = compilePipeline(input, plan);
         int inputWidth = input.types().size();
         UnaryOperator<Node> operator = switch (plan) {
             case Plan.Join join -> compiler.compileJoinOver(join, false);
-            case Plan.FlatMap flatMap -> node -> new FlatMapNode(node, flatMap);
+            case Plan.FlatMap flatMap -> node -> new FlatMapNode(node, flatMap, consumer);
             case Plan.Project project -> node -> new ProjectNode(node, project.expressions(), inputWidth);
             default -> node -> new FilterNode(node, ((Plan.Filter) plan).predicate(), inputWidth);
         };

@@ -37,12 +37,11 @@ public final class BindContext {
 
     private final List<Relation.Scan> namedScans = new ArrayList<>();
     private final BitSet referencedColumnIds = new BitSet();
-    
+
     private boolean readsObjectNames;
 
     private final VolatileCalls volatileCalls = new VolatileCalls();
     private final RowOrders rowOrders = new RowOrders(planning);
-
 
     /** The elements of {@code parameterTypes} that are unknown are inferred from their uses. */
     public BindContext(Catalog catalog, SystemCatalog systemCatalog, List<SqlType> parameterTypes) {
@@ -77,7 +76,6 @@ public final class BindContext {
         return dependencyIds;
     }
 
-
     /** Returns the positions of the table columns that the statement has named so far, for each of {@link #getDependencyIds}. */
     public Map<Integer, Set<Integer>> getNamedColumns() {
         Map<Integer, Set<Integer>> positionsByRelation = new TreeMap<>();
@@ -108,10 +106,6 @@ public final class BindContext {
     public boolean dependsOnCatalog() {
         return !dependencyIds.isEmpty() || readsObjectNames;
     }
-
-    
-
-
 
     SystemCatalog getSystemCatalog() {
         return systemCatalog;

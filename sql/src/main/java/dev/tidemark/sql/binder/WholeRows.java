@@ -1,6 +1,5 @@
 package dev.tidemark.sql.binder;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -10,6 +9,7 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the name of a relation where it stands for the relation's current row. Such a row is NULL if an outer join or a write has none. */
 final class WholeRows {
@@ -42,11 +42,14 @@ final class WholeRows {
     }
 
     private @Nullable List<Scope.Field> findFields(ExpressionNode node) {
-List<Scope.Field> fields = binder.getScope().findWholeRow(node);
-if (fields != null) { fields.forEach(field -> binder.getContext().noteReference(field.column())); }
-return fields; }
+        List<Scope.Field> fields = binder.getScope().findWholeRow(node);
+        if (fields != null) {
+            fields.forEach(field -> binder.getContext().noteReference(field.column()));
+        }
+        return fields;
+    }
 
-private Expression createObject(List<Scope.Field> fields) {
+    private Expression createObject(List<Scope.Field> fields) {
         List<Expression> members = fields.stream()
                 .<Expression>flatMap(field -> Stream.of(new Constant(field.name(), SqlType.TEXT), field.column()))
                 .toList();

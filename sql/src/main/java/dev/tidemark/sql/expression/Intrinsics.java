@@ -1,10 +1,6 @@
 package dev.tidemark.sql.expression;
 
-
 import com.google.common.base.Verify;
-import com.google.common.hash.Hashing;
-
-
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
@@ -59,7 +55,6 @@ public final class Intrinsics {
                 : new Expression.Call(RELABEL, List.of(operand), type);
     }
 
-
     /** Marks {@code value} as a literal, such as {@code 'today'}, that needs the statement context. A definition stores its value. */
     public static Expression createLiteral(Expression value) {
         return new Expression.Call(LITERAL, List.of(value), value.type());
@@ -69,12 +64,9 @@ public final class Intrinsics {
         return node instanceof Expression.Call call && call.function().equals(LITERAL);
     }
 
-    
-
     /** Returns bytes that are equal only for identical values of {@code operand}, so that they tell {@code 1.0} from {@code 1.00}. */
     public static Expression createRepresentation(Expression operand) {
         return new Expression.Call(REPRESENTATION, List.of(operand), SqlType.BYTEA);
-
     }
 
     static boolean readsContext(Expression node) {
@@ -88,7 +80,7 @@ public final class Intrinsics {
 
     /** Returns whether {@code node} has another value in each execution of its statement. */
     public static boolean readsTimeOrSeed(Expression node) {
-        return node.equals(NOW) || node.equals(STATEMENT_SEED) || isUnseededEntropy(node);
+        return node.equals(NOW) || node.equals(STATEMENT_SEED) || node.equals(Entropy.UNSEEDED);
     }
 
     static @Nullable String getSettingName(Expression node) {

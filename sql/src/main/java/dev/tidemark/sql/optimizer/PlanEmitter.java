@@ -5,7 +5,6 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.function.WindowFunctions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.PlanningContext;
@@ -168,10 +167,10 @@ final class PlanEmitter {
                 flatMap.withOrdinality(),
                 Relations.concat(inputTypes, getTypes(flatMap.columns())));
         Emitted expanded = input.appendColumns(plan, inputTypes.size(), flatMap.columns());
-        if (!flatMap.function().equals(WindowFunctions.FUNCTION)) {
+        if (flatMap.arguments().stream().allMatch(argument -> ColumnSets.readsOnly(argument, neededIds))) {
             return expanded;
         }
-        // Each row would otherwise carry its whole partition.
+        // Each row would otherwise carry the whole array or partition that it stems from.
         List<Column> columns = findNeededOutputs(flatMap, neededIds);
         return Emitted.of(projectOutputs(expanded, columns), columns);
     }

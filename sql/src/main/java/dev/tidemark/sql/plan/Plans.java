@@ -52,12 +52,9 @@ public final class Plans {
         return containsNode(plan, node -> node instanceof Plan.Scan || node instanceof Plan.ViewScan);
     }
 
-
     /** Passes every expression of every node to {@code visitor}. */
     public static void visitExpressions(Plan plan, Consumer<Expression> visitor) {
-        visitNodes(
-                plan,
-                node -> listOwnExpressions(node).forEach(visitor));
+        visitNodes(plan, node -> listOwnExpressions(node).forEach(visitor));
     }
 
     /** Returns the union of {@link Expressions#collectSettings} over the expressions of {@code plan}. */
@@ -76,9 +73,11 @@ public final class Plans {
                         .withHint(
                                 "Select the time as a column and filter by it when reading, or compare it with a constant.")
                         .toException();
-            } }); }
+            }
+        });
+    }
 
-/** Returns whether the output of the root of {@code plan} depends on the order in which its input rows arrive. */
+    /** Returns whether the output of the root of {@code plan} depends on the order in which its input rows arrive. */
     public static boolean dependsOnArrivalOrder(Plan plan) {
         return plan instanceof Plan.Ordinal
                 || (plan instanceof Plan.TopK topK
@@ -95,7 +94,6 @@ public final class Plans {
             return expression;
         });
         return expressions;
-
     }
 
     /** Returns the input column such that selecting on it is the same as selecting on the output {@code column}, or -1. */
