@@ -6,6 +6,7 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.QueryEnvironment;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
@@ -25,6 +26,7 @@ import dev.tidemark.gateway.coordinator.ClusterSource;
 import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.coordinator.HistoryHold;
+import dev.tidemark.gateway.coordinator.OutcomeStore;
 import dev.tidemark.gateway.coordinator.Progress;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
@@ -51,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  * fails with 22012, and one with {@link #BLOCKING_KEY} waits; any other write affects one row and returns its key twice. A query
  * returns the rows from 1 to its key. The key of a COPY is its row count.
  */
-final class FakeCoordinator implements Coordinator {
+final class FakeCoordinator implements Coordinator, OutcomeStore {
     static final long FAILING_KEY = 998;
     static final long BLOCKING_KEY = 999;
     static final long FIRST_TIMESTAMP = 101;
@@ -123,7 +125,7 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public synchronized @Nullable CommitReport changeCatalog(
-            Catalog newCatalog, List<Statement> writes, TransactionId id, Cancellation cancellation) {
+            Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation) {
         if (newCatalog.version() != catalog.version() + 1) {
             return null;
         }
@@ -133,22 +135,40 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
-    public Outcome lookUpOutcome(String requestId, Cancellation cancellation) {
-        Long timestamp = requestTimestamps.get(requestId);
-        TransactionId id = new TransactionId.Request(requestId);
-        return timestamp == null
-                ? Outcome.createFence(id, clock.get())
-                : new Outcome(id, timestamp, true, List.of(), 0);
+    public OutcomeStore getOutcomes() {
+        return this;
     }
 
     @Override
-    public List<Outcome> listSessionOutcomes(String sessionId, boolean fence, Cancellation cancellation) {
-        return List.of();
+    public LookUp lookUpPipeline(TransactionId.Request id, Cancellation cancellation) {
+        Long timestamp = requestTimestamps.get(id.text());
+        return new LookUp(
+                timestamp == null ? List.of() : List.of(new Outcome(id, timestamp, true, List.of(), 0, null)), true, 1);
     }
 
     @Override
-    public long getOutcomesSince() {
-        return 1;
+    public LookUp lookUpSession(String sessionId, boolean fence, Cancellation cancellation) {
+        return new LookUp(List.of(), true, 1);
+    }
+
+    @Override
+    public @Nullable Outcome findCommitted(TransactionId.Request id, Cancellation cancellation) {
+        return null;
+    }
+
+    @Override
+    public OutcomeHorizon purgeOutcomes(long timestamp, Cancellation cancellation) {
+        return new OutcomeHorizon(timestamp, 0, 0);
+    }
+
+    @Override
+    public OutcomeHorizon getHorizon() {
+        return OutcomeHorizon.INITIAL;
+    }
+
+    @Override
+    public long getKnownTimestamp() {
+        return clock.get();
     }
 
     @Override

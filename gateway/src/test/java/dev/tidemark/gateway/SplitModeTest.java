@@ -173,8 +173,9 @@ class SplitModeTest extends GatewayFixture {
         client.runQuery(formatSelect(1));
         client.runQuery(formatUpdate(6));
         assertThat(coordinator.commits).containsExactly("a[1]", "a/2[2]", "a/3[3]", "a/4[4]", "[5]", "b[6]");
-        assertThat(client.queryRow("SELECT * FROM tidemark.outcome('a/2')")).isEqualTo("committed,102,0,1");
-        assertThat(client.queryRow("SELECT * FROM tidemark.outcome('c')")).isEqualTo("not_committed,null,null,1");
+        assertThat(client.queryRow("SELECT * FROM tidemark.outcome('a/2')")).isEqualTo("committed,102,0,1,1,{102},{0}");
+        assertThat(client.queryRow("SELECT * FROM tidemark.outcome('c')"))
+                .isEqualTo("not_committed,null,null,1,0,{},{}");
     }
 
     @Test

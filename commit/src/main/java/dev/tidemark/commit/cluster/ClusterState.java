@@ -3,6 +3,8 @@ package dev.tidemark.commit.cluster;
 import com.google.common.base.Verify;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
@@ -13,6 +15,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +25,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastTimestamp the last timestamp of the last applied entry
  * @param since the oldest timestamp that workers must keep readable
- * @param outcomesSince the timestamp from which all outcomes are retained
+ * @param purgeTimestamp see {@link OutcomeHorizon}, as for {@code expiryTimestamp} and {@code restoreTimestamp}
  * @param sequences how many values of each sequence have been handed out
  * @param fencedSessionIds the sessions that may not write any more, oldest first
+ * @param servedMillis for how long the cluster has served clients, which is the clock of all retentions
+ * @param fencedSessionStart no session that started before this timestamp may write; this stands for the fences that
+ *     {@code fencedSessionIds} has evicted
  */
 public record ClusterState(
         long lastTimestamp,
         Catalog catalog,
         Topology topology,
         long since,
-        long outcomesSince,
+        long purgeTimestamp,
         Map<Long, OpenStage> stages,
         Map<Integer, Long> sequences,
-        Set<String> fencedSessionIds) {
-    public static final ClusterState INITIAL =
-            new ClusterState(0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of());
+        Set<String> fencedSessionIds,
+        long expiryTimestamp,
+        long restoreTimestamp,
+        long servedMillis,
+        long fencedSessionStart) {
+    public static final ClusterState INITIAL = new ClusterState(
+            0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0);
 
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_FENCED_SESSION_COUNT = 50_000;
@@ -87,6 +97,16 @@ public record ClusterState(
         return Bytes.wrap(writer.toByteArray());
     }
 
+    public OutcomeHorizon getOutcomeHorizon() {
+        return new OutcomeHorizon(purgeTimestamp, expiryTimestamp, restoreTimestamp);
+    }
+
+    public boolean isSessionFenced(String sessionId) {
+        return fencedSessionIds.contains(sessionId)
+                || (fencedSessionStart > 0
+                        && SessionIds.parseStartTimestamp(sessionId).orElse(Long.MAX_VALUE) < fencedSessionStart);
+    }
+
     /** Returns the state after the entry that ends at {@code timestamp} and has the control bytes {@code control}. */
     public ClusterState applyEntry(long timestamp, Bytes control) {
         Builder next = new Builder();
@@ -105,10 +125,14 @@ public record ClusterState(
         private Catalog catalog = catalog();
         private Topology topology = topology();
         private long since = since();
-        private long outcomesSince = outcomesSince();
+        private long purgeTimestamp = purgeTimestamp();
         private Map<Long, OpenStage> stages = stages();
         private Map<Integer, Long> sequences = sequences();
         private Set<String> fencedSessionIds = fencedSessionIds();
+        private long expiryTimestamp = expiryTimestamp();
+        private long restoreTimestamp = restoreTimestamp();
+        private long servedMillis = servedMillis();
+        private long fencedSessionStart = fencedSessionStart();
 
         void apply(ControlRecord record) {
             switch (record) {
@@ -116,8 +140,12 @@ public record ClusterState(
                 case ControlRecord.TopologyChanged(Topology newTopology) -> topology = newTopology;
                 case ControlRecord.RetentionAdvanced retention -> {
                     since = Math.max(since, retention.since());
-                    outcomesSince = Math.max(outcomesSince, retention.outcomesSince());
+                    purgeTimestamp = Math.max(purgeTimestamp, retention.purgeTimestamp());
+                    expiryTimestamp = Math.max(expiryTimestamp, retention.expiryTimestamp());
+                    servedMillis = Math.max(servedMillis, retention.servedMillis());
                 }
+                case ControlRecord.BackupRestored(long timestamp) ->
+                    restoreTimestamp = Math.max(restoreTimestamp, timestamp);
                 case ControlRecord.StageOpened opened ->
                     setStage(opened.stageId(), new OpenStage(opened.gatewayInstance(), Bytes.EMPTY));
                 case ControlRecord.ChunkAppended chunk ->
@@ -140,7 +168,8 @@ public record ClusterState(
             LinkedHashSet<String> sessionIds = new LinkedHashSet<>(fencedSessionIds);
             sessionIds.add(sessionId);
             if (sessionIds.size() > MAX_FENCED_SESSION_COUNT) {
-                sessionIds.removeFirst();
+                OptionalLong startTimestamp = SessionIds.parseStartTimestamp(sessionIds.removeFirst());
+                fencedSessionStart = Math.max(fencedSessionStart, startTimestamp.orElse(-1) + 1);
             }
             fencedSessionIds = sessionIds;
         }
@@ -150,7 +179,18 @@ public record ClusterState(
             Catalog recorded =
                     catalog == catalog() ? catalog : RetiredNames.recordChange(catalog(), catalog, timestamp, since);
             return new ClusterState(
-                    timestamp, recorded, topology, since, outcomesSince, stages, sequences, fencedSessionIds);
+                    timestamp,
+                    recorded,
+                    topology,
+                    since,
+                    purgeTimestamp,
+                    stages,
+                    sequences,
+                    fencedSessionIds,
+                    expiryTimestamp,
+                    restoreTimestamp,
+                    servedMillis,
+                    fencedSessionStart);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.commit.control;
 
-import com.google.common.base.Ticker;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.cluster.Topology.Node;
@@ -8,6 +7,7 @@ import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.control.ClusterReport.NodeReport;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.ControlRecord.RetentionAdvanced;
+import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -40,11 +40,13 @@ public final class ClusterController {
     /** After a longer gap between ticks this process was paused, and the silence of other nodes proves nothing. */
     private static final long MAX_TICK_GAP_MILLIS = 2_000;
 
+    private static final long RETENTION_INTERVAL_MILLIS = 1_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterController.class);
 
     private final ControlOptions options;
     private final ControlledLog log;
-    private final Ticker ticker;
+    private final SequencerClock clock;
     private final Retention retention;
     private final Map<Integer, Receipt> receipts = new HashMap<>();
 
@@ -57,15 +59,16 @@ public final class ClusterController {
     private boolean leading;
     private long leadingSinceMillis;
     private long lastTickMillis;
+    private long lastRetentionMillis;
     private long truncationTimestamp;
     private boolean available;
     private CompletableFuture<?> topologyChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> replicaChange = CompletableFuture.completedFuture(null);
 
-    public ClusterController(ControlOptions options, ControlledLog log, Ticker ticker) {
+    public ClusterController(ControlOptions options, ControlledLog log, SequencerClock clock) {
         this.options = options;
         this.log = log;
-        this.ticker = ticker;
+        this.clock = clock;
         this.retention = new Retention(options);
     }
 
@@ -141,7 +144,7 @@ public final class ClusterController {
         // Read before the state, so that a change that has completed is reflected in the state.
         boolean mayChangeTopology = topologyChange.isDone();
         ClusterState state = log.getState();
-        boolean sampled = retention.addSample(nowMillis, state.lastTimestamp());
+        retention.addSample(state, clock.getWallMicros());
         if (!leading) {
             return;
         }
@@ -155,9 +158,13 @@ public final class ClusterController {
         if (replicaChange.isDone()) {
             advanceLogReplicas(logReplicas, Membership.computeLogReplicas(state.topology(), health, logReplicas));
         }
-        if (sampled) {
+        long elapsedMillis = nowMillis - lastRetentionMillis;
+        if (elapsedMillis >= RETENTION_INTERVAL_MILLIS) {
+            lastRetentionMillis = nowMillis;
             dropAbandonedStages(state, nowMillis);
-            advanceRetention(state, health, nowMillis);
+            if (available && health.hasLiveGateway()) {
+                advanceRetention(state.servedMillis() + elapsedMillis, health, nowMillis);
+            }
         }
     }
 
@@ -174,6 +181,7 @@ public final class ClusterController {
         leading = log.isLeading();
         if (leading != wasLeading || nowMillis - lastTickMillis > MAX_TICK_GAP_MILLIS) {
             leadingSinceMillis = nowMillis;
+            lastRetentionMillis = nowMillis;
             receipts.clear();
             gatewayMillisByInstance.clear();
         }
@@ -229,7 +237,8 @@ public final class ClusterController {
         gatewayMillisByInstance.keySet().retainAll(owners);
     }
 
-    private void advanceRetention(ClusterState state, NodeHealth health, long nowMillis) {
+    /** The serving time grows only if the proposal commits, so a leader without a majority adds nothing to it. */
+    private void advanceRetention(long servedMillis, NodeHealth health, long nowMillis) {
         holdMillisByTimestamp.values().removeIf(renewedMillis -> nowMillis - renewedMillis >= GATEWAY_TIMEOUT_MILLIS);
         long oldestReadTimestamp = holdMillisByTimestamp.isEmpty() ? Long.MAX_VALUE : holdMillisByTimestamp.firstKey();
         for (NodeReport report : health.reports().values()) {
@@ -239,12 +248,11 @@ public final class ClusterController {
             }
         }
         // A new leader does not know the holds until their owners have had time to renew them.
-        boolean awaitsReaders = health.leadingMillis() < GATEWAY_TIMEOUT_MILLIS;
-        RetentionAdvanced current = new RetentionAdvanced(state.since(), state.outcomesSince());
-        RetentionAdvanced next = retention.computeNext(current, nowMillis, oldestReadTimestamp);
-        if (!awaitsReaders && !next.equals(current)) {
-            log.proposeRecord(next);
-        }
+        RetentionAdvanced next = retention.computeNext(servedMillis, clock.getWallMicros(), oldestReadTimestamp);
+        log.proposeRecord(
+                health.leadingMillis() < GATEWAY_TIMEOUT_MILLIS
+                        ? new RetentionAdvanced(0, 0, next.expiryTimestamp(), servedMillis)
+                        : next);
     }
 
     private NodeHealth assessHealth() {
@@ -266,7 +274,7 @@ public final class ClusterController {
     }
 
     private long readMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(ticker.read());
+        return TimeUnit.MICROSECONDS.toMillis(clock.getMonotonicMicros());
     }
 
     private record Receipt(Heartbeat heartbeat, long millis) {}

@@ -46,6 +46,11 @@ record NodeHealth(Map<Integer, NodeReport> reports, long leadingMillis, Duration
                                 .anyMatch(nodeId -> isServing(nodeId, partition)));
     }
 
+    boolean hasLiveGateway() {
+        return reports.values().stream()
+                .anyMatch(report -> report.isLive() && report.heartbeat().gateway() != null);
+    }
+
     private Optional<PartitionStatus> findStatus(int nodeId, int partition) {
         return Optional.ofNullable(reports.get(nodeId))
                 .flatMap(report -> report.heartbeat().findPartition(partition));

@@ -1,60 +1,65 @@
 package dev.tidemark.commit.control;
 
+import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord.RetentionAdvanced;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides how much history and how many outcomes are kept. Not thread-safe.
  *
- * <p>Ages are measured on the monotonic clock, from samples of the log's last timestamp. Subtracting a duration from a
- * timestamp instead would discard everything at once after a forward jump of the wall clock, or after an outage, which
- * is when clients need outcomes most.
+ * <p>Ages are measured in serving time, from samples of the log's last timestamp. The leader adds to {@link
+ * ClusterState#servedMillis} only while clients can read and write, and every log replica takes samples, so neither an outage
+ * nor a jump of the wall clock consumes a retention, and a change of leader does not restart it.
  */
 final class Retention {
     /** How long a read may keep history beyond the configured retention. */
     static final Duration MAX_READ_HOLD = Duration.ofMinutes(30);
 
-    private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
-
     private final ControlOptions options;
-    private final TreeMap<Long, Long> timestampsByMillis = new TreeMap<>();
+    private final TreeMap<Long, Sample> samplesByServedMillis = new TreeMap<>();
+
+    /** {@code timeMicros} is the earlier of the timestamp and the wall clock, of which either can have jumped forward. */
+    private record Sample(long timestamp, long timeMicros) {}
 
     Retention(ControlOptions options) {
         this.options = options;
     }
 
-    /** Records the log's last timestamp, and returns false if the previous sample is too recent for another. */
-    boolean addSample(long nowMillis, long lastTimestamp) {
-        if (!timestampsByMillis.isEmpty() && nowMillis - timestampsByMillis.lastKey() < SAMPLE_INTERVAL_MILLIS) {
-            return false;
-        }
-        timestampsByMillis.put(nowMillis, lastTimestamp);
+    /** Records the last timestamp of {@code state}, unless its serving time already has a sample. */
+    void addSample(ClusterState state, long wallMicros) {
+        samplesByServedMillis.putIfAbsent(
+                state.servedMillis(), new Sample(state.lastTimestamp(), Math.min(state.lastTimestamp(), wallMicros)));
         long maxAgeMillis = Math.max(
                 options.outcomeRetention().toMillis(), getMaxHistoryAge().toMillis());
-        Long oldestNeededMillis = timestampsByMillis.floorKey(nowMillis - maxAgeMillis);
+        Long oldestNeededMillis = samplesByServedMillis.floorKey(state.servedMillis() - maxAgeMillis);
         if (oldestNeededMillis != null) {
-            timestampsByMillis.headMap(oldestNeededMillis).clear();
+            samplesByServedMillis.headMap(oldestNeededMillis).clear();
         }
-        return true;
     }
 
-    /** Returns the bounds that follow {@code current}. Neither moves backward. */
-    RetentionAdvanced computeNext(RetentionAdvanced current, long nowMillis, long oldestReadTimestamp) {
-        long heldTimestamp = Math.max(oldestReadTimestamp, getTimestampBefore(nowMillis, getMaxHistoryAge()));
-        long since = Math.min(getTimestampBefore(nowMillis, options.historyRetention()), heldTimestamp);
-        return new RetentionAdvanced(
-                Math.max(current.since(), since),
-                Math.max(current.outcomesSince(), getTimestampBefore(nowMillis, options.outcomeRetention())));
+    /** Returns the bounds at the serving time {@code servedMillis}. */
+    RetentionAdvanced computeNext(long servedMillis, long wallMicros, long oldestReadTimestamp) {
+        long heldTimestamp = Math.max(
+                oldestReadTimestamp,
+                getSampleBefore(servedMillis, getMaxHistoryAge()).timestamp());
+        long since = Math.min(
+                getSampleBefore(servedMillis, options.historyRetention()).timestamp(), heldTimestamp);
+        // Clients take the times of their ids from correct clocks, so one wrong sample must not make new ids too old.
+        long expiryTimestamp = Math.min(
+                getSampleBefore(servedMillis, options.outcomeRetention()).timeMicros(),
+                wallMicros - TimeUnit.MICROSECONDS.convert(options.outcomeRetention()));
+        return new RetentionAdvanced(since, 0, expiryTimestamp, servedMillis);
     }
 
     private Duration getMaxHistoryAge() {
         return options.historyRetention().plus(MAX_READ_HOLD);
     }
 
-    private long getTimestampBefore(long nowMillis, Duration age) {
-        Map.Entry<Long, Long> sample = timestampsByMillis.floorEntry(nowMillis - age.toMillis());
-        return sample == null ? 0 : sample.getValue();
+    private Sample getSampleBefore(long servedMillis, Duration age) {
+        Map.Entry<Long, Sample> entry = samplesByServedMillis.floorEntry(servedMillis - age.toMillis());
+        return entry == null ? new Sample(0, 0) : entry.getValue();
     }
 }

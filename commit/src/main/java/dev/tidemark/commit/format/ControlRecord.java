@@ -13,13 +13,28 @@ public sealed interface ControlRecord {
     record TopologyChanged(Topology topology) implements ControlRecord {}
 
     /**
-     * Permits replicas to discard history.
+     * Permits replicas to discard history and outcomes. A component below the current value has no effect.
      *
      * @param since the oldest timestamp that must stay readable
-     * @param outcomesSince the timestamp of the oldest outcome that must be retained
+     * @param purgeTimestamp see {@code OutcomeHorizon}
+     * @param expiryTimestamp see {@code OutcomeHorizon}
+     * @param servedMillis see {@code ClusterState}
      */
     @Tag(0x73C5AFBC)
-    record RetentionAdvanced(long since, long outcomesSince) implements ControlRecord {}
+    record RetentionAdvanced(long since, long purgeTimestamp, long expiryTimestamp, long servedMillis)
+            implements ControlRecord {
+        public static RetentionAdvanced ofHistory(long since) {
+            return new RetentionAdvanced(since, 0, 0, 0);
+        }
+
+        public static RetentionAdvanced ofPurge(long purgeTimestamp) {
+            return new RetentionAdvanced(0, purgeTimestamp, 0, 0);
+        }
+    }
+
+    /** Notes that the cluster continues a backup, whose source may have had outcomes up to {@code timestamp} that it lacks. */
+    @Tag(1)
+    record BackupRestored(long timestamp) implements ControlRecord {}
 
     /** Starts a stage of the gateway process {@code gatewayInstance}. */
     @Tag(0x43240E23)

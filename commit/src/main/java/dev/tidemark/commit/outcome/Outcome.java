@@ -2,17 +2,24 @@ package dev.tidemark.commit.outcome;
 
 import dev.tidemark.commit.change.StatementOutput;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recorded end of a transaction: committed, or fenced so that it never will.
  *
  * @param outputs the output of each statement. For a staged transaction the rows are only the sequencer's corrections.
  * @param stageId the stage that the transaction committed, or 0
+ * @param signature absent for a session id, a fence, and an outcome of a release up to 0.2.0
  */
 public record Outcome(
-        TransactionId id, long timestamp, boolean committed, List<StatementOutput> outputs, long stageId) {
+        TransactionId id,
+        long timestamp,
+        boolean committed,
+        List<StatementOutput> outputs,
+        long stageId,
+        @Nullable OutcomeSignature signature) {
     public static Outcome createFence(TransactionId id, long timestamp) {
-        return new Outcome(id, timestamp, false, List.of(), 0);
+        return new Outcome(id, timestamp, false, List.of(), 0, null);
     }
 
     /** Returns the sum of the row counts of the statements that write. */

@@ -1,9 +1,15 @@
 package dev.tidemark.commit.outcome;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +19,46 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface TransactionId {
     /**
-     * An id that the client chose. It may have been used before, so it is probed like a unique key.
+     * An id that the client chose. It may have been used before, so it is probed like a unique key. One of the form {@code
+     * timed:millis:text} is <em>timed</em> and expires; any other is <em>permanent</em>.
      *
      * <p>A pipeline numbers its transactions {@code text}, {@code text/2}, {@code text/3} and so on. Only the first of each
      * block of 64 numbers has followers, so that a look-up has to read at most two rows.
      */
     record Request(String text) implements TransactionId {
         private static final int BLOCK_SIZE = 64;
+        private static final String TIMED_PREFIX = "timed:";
+        private static final int MAX_TIME_DIGITS = 15;
+
+        /** Returns the id that a client wrote as {@code text}. Throws 22023 if it has the prefix of a timed id but not its form. */
+        public static Request parse(String text) {
+            Request id = new Request(text);
+            if (text.startsWith(TIMED_PREFIX) && id.isPermanent()) {
+                throw new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "request id \"" + text + "\" must have the form " + TIMED_PREFIX
+                                + "<Unix time in milliseconds>:<unique text>");
+            }
+            return id;
+        }
+
+        /** Returns the time of a timed id, or nothing for a permanent one. */
+        public OptionalLong parseTimeMicros() {
+            if (!text.startsWith(TIMED_PREFIX)) {
+                return OptionalLong.empty();
+            }
+            int endIndex = text.indexOf(':', TIMED_PREFIX.length());
+            Long millis =
+                    endIndex < 0 || endIndex == text.length() - 1 || endIndex > TIMED_PREFIX.length() + MAX_TIME_DIGITS
+                            ? null
+                            : Longs.tryParse(text.substring(TIMED_PREFIX.length(), endIndex));
+            return millis == null || millis < 0 ? OptionalLong.empty() : OptionalLong.of(millis * 1_000);
+        }
+
+        @Override
+        public boolean isPermanent() {
+            return parseTimeMicros().isEmpty();
+        }
 
         /** Returns the id of the {@code number}-th transaction, counted from 1, of the pipeline that is named {@code text}. */
         public static Request createNumbered(String text, int number) {
@@ -67,7 +106,17 @@ public sealed interface TransactionId {
     @Nullable
     TransactionId findFollower(int distance);
 
-    /** Returns the primary key columns of this id's row in {@link SystemTables#OUTCOMES}. */
+    /** Returns whether the outcome is retained until an administrator purges it. */
+    default boolean isPermanent() {
+        return false;
+    }
+
+    /** Returns the table that decides whether this id has an outcome. */
+    default TableDefinition getOutcomeTable() {
+        return isPermanent() ? SystemTables.PERMANENT_OUTCOMES : SystemTables.EXPIRING_OUTCOMES;
+    }
+
+    /** Returns the primary key columns of this id's row in an outcome table. */
     default Row getKeyColumns() {
         return switch (this) {
             case Request request -> Row.of(request.text(), 0L);

@@ -108,8 +108,17 @@ public record CommitRequest(
      * The end of a transaction, after {@code endIndex} statements.
      *
      * @param commitPoint whether the statements so far stay committed if a later one fails
+     * @param signature an encoded {@code OutcomeSignature} for the outcome
      */
-    public record Boundary(int endIndex, TransactionId id, boolean commitPoint) {}
+    public record Boundary(
+            int endIndex,
+            TransactionId id,
+            boolean commitPoint,
+            @Nullable Bytes signature) {
+        public Boundary(int endIndex, TransactionId id, boolean commitPoint) {
+            this(endIndex, id, commitPoint, null);
+        }
+    }
 
     /**
      * A {@link Boundary} as the sequencer needs it.
@@ -121,7 +130,8 @@ public record CommitRequest(
             int endIndex,
             boolean commitPoint,
             int idHash,
-            @Nullable TransactionId firstId) {
+            @Nullable TransactionId firstId,
+            @Nullable Bytes signature) {
         public static List<TransactionEnd> encode(List<Boundary> boundaries) {
             List<TransactionEnd> ends = new ArrayList<>(boundaries.size());
             TransactionId firstId = null;
@@ -135,8 +145,12 @@ public record CommitRequest(
                 int idHash = sharesRow && id instanceof TransactionId.Session
                         ? ends.getLast().idHash()
                         : id.encodeKey().hashCode();
-                ends.add(
-                        new TransactionEnd(boundary.endIndex(), boundary.commitPoint(), idHash, sharesRow ? null : id));
+                ends.add(new TransactionEnd(
+                        boundary.endIndex(),
+                        boundary.commitPoint(),
+                        idHash,
+                        sharesRow ? null : id,
+                        boundary.signature()));
             }
             return ends;
         }

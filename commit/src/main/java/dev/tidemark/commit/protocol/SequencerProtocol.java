@@ -1,6 +1,7 @@
 package dev.tidemark.commit.protocol;
 
 import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.Empty;
@@ -32,7 +33,7 @@ public final class SequencerProtocol {
             long timestamp,
             @Nullable Catalog catalog,
             @Nullable Topology topology,
-            long outcomesSince) {}
+            OutcomeHorizon outcomeHorizon) {}
 
     /** The most contended keys, in descending order of conflicts. */
     public record ContendedKeys(List<ContendedKey> keys) {}

@@ -12,7 +12,6 @@ import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.log.LogEntry;
-import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,10 +84,10 @@ final class BatchBuilder {
         }
     }
 
-    void addOutcome(long timestamp, RowChange insertion, int partitionCount) {
+    void addOutcome(long timestamp, int tableId, RowChange insertion, int partitionCount) {
         ByteWriter section = getSection(Topology.getPartition(insertion.key(), partitionCount));
         sectionBytes -= section.getLength();
-        prepareHeader(SystemTables.OUTCOMES.id(), timestamp);
+        prepareHeader(tableId, timestamp);
         LogFormat.startChanges(section, header, 1);
         EncodedChange.write(section, insertion);
         sectionBytes += section.getLength();

@@ -28,6 +28,9 @@ final class Ledger {
     /** An entry ends after the request that takes it past this size. */
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
 
+    /** The tail holds the markers of all transaction ids under this table, whichever has their outcome. */
+    private static final int ID_MARKER_TABLE_ID = SystemTables.PERMANENT_OUTCOMES.id();
+
     private final BatchBuilder builder;
     private final Tail tail;
     private final ChangeMerger merger = new ChangeMerger();
@@ -85,9 +88,11 @@ final class Ledger {
             if (transaction.firstId() != null) {
                 outcomes = OutcomeRow.startCommitted(transaction.firstId(), stage == null ? 0 : stage.stageId());
             }
-            addOutcome(Objects.requireNonNull(outcomes), effects);
+            addOutcome(Objects.requireNonNull(outcomes), transaction, effects);
             if (index + 1 == committedCount || transactions.get(index + 1).firstId() != null) {
-                builder.addOutcome(timestamp, outcomes.createInsertion(timestamp), getPartitionCount());
+                outcomes.createInsertions(
+                        timestamp,
+                        (tableId, insertion) -> builder.addOutcome(timestamp, tableId, insertion, getPartitionCount()));
                 // A read at an earlier timestamp does not see the row, even if it sees the changes of some
                 // transactions.
                 for (; markedCount <= index; markedCount++) {
@@ -113,13 +118,18 @@ final class Ledger {
     /** Records that {@code id} will never commit. */
     void appendFence(TransactionId id, long timestamp) {
         RowChange insertion = OutcomeRow.createFence(id, timestamp);
-        builder.addOutcome(timestamp, insertion, getPartitionCount());
+        builder.addOutcome(timestamp, id.getOutcomeTable().id(), insertion, getPartitionCount());
         markTransactionId(insertion.key().hashCode(), timestamp);
     }
 
     /** Makes the requests that read before {@code timestamp}, and have an id with the hash {@code idHash}, end in a mismatch. */
     void markTransactionId(int idHash, long timestamp) {
-        tail.appendMarker(SystemTables.OUTCOMES.id(), idHash, timestamp);
+        tail.appendMarker(ID_MARKER_TABLE_ID, idHash, timestamp);
+    }
+
+    /** Returns whether an id with the hash {@code idHash} may have been marked after {@code readTimestamp}. */
+    boolean mayHaveOutcome(int idHash, long readTimestamp) {
+        return tail.mayHaveChangedKey(ID_MARKER_TABLE_ID, idHash, readTimestamp);
     }
 
     /** Sends {@code response} when everything appended so far has committed. */
@@ -149,8 +159,8 @@ final class Ledger {
         builder.addChanges(timestamp, changes, getPartitionCount());
     }
 
-    private static void addOutcome(OutcomeRow outcomes, List<EncodedEffect> effects) {
-        outcomes.addTransaction(effects.size());
+    private static void addOutcome(OutcomeRow outcomes, TransactionEnd transaction, List<EncodedEffect> effects) {
+        outcomes.addTransaction(transaction.signature(), effects.size());
         for (EncodedEffect effect : effects) {
             outcomes.addOutput(effect.output());
         }

@@ -14,7 +14,6 @@ import dev.tidemark.commit.protocol.SequencerResponse.Done;
 import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -178,21 +177,12 @@ public final class Sequencer {
             return new SequencerResponse.CatalogMismatch();
         }
         for (CommitRequest.TransactionEnd transaction : request.transactions()) {
-            if (mayHaveOutcome(transaction.idHash(), request.readTimestamp())) {
+            if (ledger.mayHaveOutcome(transaction.idHash(), request.readTimestamp())) {
                 return createMismatch(false, 0);
             }
-            if (transaction.firstId() instanceof TransactionId.Session session
-                    && state.fencedSessionIds().contains(session.sessionId())) {
-                return createRefusal(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "session " + session.sessionId()
-                                + " can no longer write, because another session has looked up its outcomes");
-            }
-            if (transaction.firstId() instanceof TransactionId.Request
-                    && request.arrivalTimestamp() < state.outcomesSince()) {
-                return createRefusal(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "the transaction has a request id and ran for longer than outcomes are retained");
+            SqlError refusal = transaction.firstId() == null ? null : findRefusal(transaction.firstId());
+            if (refusal != null) {
+                return new SequencerResponse.Refused(refusal);
             }
         }
         CommitRequest.StageCommit stage = request.stage();
@@ -280,10 +270,14 @@ public final class Sequencer {
     }
 
     private SequencerResponse appendFence(SequencerRequest.Fence fence) {
-        if (mayHaveOutcome(fence.id().encodeKey().hashCode(), fence.readTimestamp())) {
+        if (ledger.mayHaveOutcome(fence.id().encodeKey().hashCode(), fence.readTimestamp())) {
             return createMismatch(false, 0);
         }
         long timestamp = ledger.takeTimestamp();
+        SqlError refusal = findRefusal(fence.id());
+        if (refusal != null) {
+            return new SequencerResponse.Refused(refusal);
+        }
         ledger.appendFence(fence.id(), timestamp);
         return new Done(timestamp, 0);
     }
@@ -317,9 +311,21 @@ public final class Sequencer {
         return new Done(ledger.takeTimestamp(), 0);
     }
 
-    /** A collision of hashes costs only a mismatch. */
-    private boolean mayHaveOutcome(int idHash, long readTimestamp) {
-        return tail.mayHaveChangedKey(SystemTables.OUTCOMES.id(), idHash, readTimestamp);
+    /** Returns why {@code id} may not get an outcome, however long its request was delayed, or null if it may. */
+    private @Nullable SqlError findRefusal(TransactionId id) {
+        ClusterState state = ledger.getState();
+        return switch (id) {
+            case TransactionId.Request request ->
+                state.getOutcomeHorizon().findRefusal(request, ledger.getLastTimestamp());
+            case TransactionId.Session session ->
+                state.isSessionFenced(session.sessionId())
+                        ? SqlError.of(
+                                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                        "session " + session.sessionId()
+                                                + " can no longer write, because a look-up of session outcomes has fenced it")
+                                .withHint("Connect again.")
+                        : null;
+        };
     }
 
     private SequencerResponse createMismatch(boolean reserved, long retryDelayMicros) {

@@ -177,7 +177,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                     current.lastTimestamp(),
                     current.catalog().version() == request.catalogVersion() ? null : current.catalog(),
                     current.topology().version() == request.topologyVersion() ? null : current.topology(),
-                    current.outcomesSince());
+                    current.getOutcomeHorizon());
         });
     }
 

@@ -17,9 +17,12 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ClusterControllerTest {
     private static final Duration SETTLE_TIME = ofSeconds(15);
@@ -113,7 +116,7 @@ class ClusterControllerTest {
     void keepsHistoryForActiveReadsUpToTheLimit() {
         SimulatedCluster cluster = startCluster(3, 3);
         long readTimestamp = cluster.getState().lastTimestamp();
-        assertThat(readTimestamp - cluster.getState().since()).isBetween(5_000L, 7_000L);
+        assertThat(readTimestamp - cluster.getState().since()).isBetween(5_000_000L, 7_000_000L);
         cluster.nodes.get(2).oldestReadTimestamp = readTimestamp;
         cluster.runFor(Retention.MAX_READ_HOLD);
         assertThat(cluster.getState().since()).isEqualTo(readTimestamp);
@@ -138,11 +141,60 @@ class ClusterControllerTest {
     void keepsOutcomesThroughAJumpOfTheWallClock() {
         SimulatedCluster cluster = startCluster(3, 3);
         long commitTimestamp = cluster.getState().lastTimestamp();
-        cluster.advanceTimestamp(Duration.ofDays(1).toMillis());
+        cluster.wallOffsetMicros = TimeUnit.DAYS.toMicros(1);
         cluster.runFor(SimulatedCluster.OUTCOME_RETENTION.minusSeconds(1));
-        assertThat(cluster.getState().outcomesSince()).isBetween(1L, commitTimestamp);
+        assertThat(cluster.getState().expiryTimestamp()).isBetween(1L, commitTimestamp);
         cluster.runFor(ofSeconds(4));
-        assertThat(cluster.getState().outcomesSince()).isGreaterThan(commitTimestamp);
+        assertThat(cluster.getState().expiryTimestamp()).isGreaterThan(commitTimestamp);
+        assertThat(cluster.getState().purgeTimestamp()).isZero();
+    }
+
+    @Test
+    void acceptsNewIdsWhileTimestampsAreAheadOfTheWallClock() {
+        SimulatedCluster cluster = startCluster(3, 3);
+        for (int jump = 0; jump < 3; jump++) {
+            cluster.wallOffsetMicros = TimeUnit.HOURS.toMicros(1);
+            cluster.runFor(ofSeconds(3));
+            cluster.wallOffsetMicros = 0;
+            cluster.runFor(SimulatedCluster.OUTCOME_RETENTION.multipliedBy(2));
+            long ageMicros = cluster.getWallMicros() - cluster.getState().expiryTimestamp();
+            assertThat(Duration.ofNanos(ageMicros * 1_000))
+                    .isBetween(SimulatedCluster.OUTCOME_RETENTION, SimulatedCluster.OUTCOME_RETENTION.plusSeconds(3));
+        }
+    }
+
+    enum Outage {
+        NO_LEADER,
+        NO_MAJORITY,
+        NO_WORKERS,
+        NO_GATEWAYS
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void outageConsumesNoRetention(Outage outage) {
+        SimulatedCluster cluster = startCluster(3, 3);
+        long commitTimestamp = cluster.getState().lastTimestamp();
+        cluster.leading = outage != Outage.NO_LEADER;
+        cluster.hasMajority = outage != Outage.NO_MAJORITY;
+        cluster.nodes.values().forEach(node -> {
+            node.serving = outage != Outage.NO_WORKERS;
+            node.hasGateway = outage != Outage.NO_GATEWAYS;
+        });
+        cluster.runFor(Duration.ofMinutes(40));
+        cluster.leading = true;
+        cluster.hasMajority = true;
+        cluster.nodes.values().forEach(node -> {
+            node.serving = true;
+            node.hasGateway = true;
+        });
+        cluster.runFor(SimulatedCluster.HISTORY_RETENTION.minusSeconds(2));
+        assertThat(cluster.getState().since()).isLessThanOrEqualTo(commitTimestamp);
+        cluster.runFor(SimulatedCluster.OUTCOME_RETENTION.minus(SimulatedCluster.HISTORY_RETENTION));
+        assertThat(cluster.getState().expiryTimestamp()).isLessThanOrEqualTo(commitTimestamp);
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.getState().since()).isGreaterThan(commitTimestamp);
+        assertThat(cluster.getState().expiryTimestamp()).isGreaterThan(commitTimestamp);
     }
 
     @Test

@@ -2,11 +2,11 @@ package dev.tidemark.commit.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Ticker;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.transport.NodeAddress;
 import java.time.Duration;
@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A controller with a fake log, clock and nodes. Each step checks the invariants of placement. */
-final class SimulatedCluster extends Ticker implements ControlledLog {
+final class SimulatedCluster implements ControlledLog, SequencerClock {
     static final Duration DOWN_TIMEOUT = Duration.ofSeconds(20);
     static final Duration HISTORY_RETENTION = Duration.ofSeconds(5);
     static final Duration OUTCOME_RETENTION = Duration.ofSeconds(30);
@@ -30,6 +30,11 @@ final class SimulatedCluster extends Ticker implements ControlledLog {
     final Map<Integer, FakeNode> nodes = new TreeMap<>();
     boolean leading = true;
     long truncationTimestamp;
+    long wallOffsetMicros;
+
+    /** Whether the log commits entries. Without a majority a leader can still take itself for one. */
+    boolean hasMajority = true;
+
     private ClusterState state = ClusterState.INITIAL;
     private List<NodeAddress> logReplicas = new ArrayList<>();
     private long nowMillis;
@@ -55,17 +60,16 @@ final class SimulatedCluster extends Ticker implements ControlledLog {
     void runFor(Duration duration) {
         for (long step = 0; step < duration.toMillis() / ClusterController.TICK_MILLIS; step++) {
             nowMillis += ClusterController.TICK_MILLIS;
-            advanceTimestamp(ClusterController.TICK_MILLIS);
+            if (hasMajority) {
+                state = state.applyEntry(
+                        Math.max(state.lastTimestamp() + ClusterController.TICK_MILLIS * 500, getWallMicros()),
+                        Bytes.EMPTY);
+            }
             controller.tick();
             if (leading) {
                 nodes.values().stream().filter(node -> node.running).forEach(FakeNode::sendHeartbeat);
             }
         }
-    }
-
-    /** The simulated timestamps are in milliseconds. */
-    void advanceTimestamp(long increment) {
-        state = state.applyEntry(state.lastTimestamp() + increment, Bytes.EMPTY);
     }
 
     List<Integer> listPartitionCounts() {
@@ -75,8 +79,13 @@ final class SimulatedCluster extends Ticker implements ControlledLog {
     }
 
     @Override
-    public long read() {
-        return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+    public long getMonotonicMicros() {
+        return TimeUnit.MILLISECONDS.toMicros(nowMillis);
+    }
+
+    @Override
+    public long getWallMicros() {
+        return getMonotonicMicros() + wallOffsetMicros;
     }
 
     @Override
@@ -100,7 +109,7 @@ final class SimulatedCluster extends Ticker implements ControlledLog {
         if (record instanceof ControlRecord.TopologyChanged(Topology next)) {
             checkTransition(state.topology(), next);
         }
-        state = state.apply(record);
+        state = hasMajority ? state.apply(record) : state;
         return CompletableFuture.completedFuture(null);
     }
 
@@ -134,6 +143,8 @@ final class SimulatedCluster extends Ticker implements ControlledLog {
         final Topology.Node identity;
         boolean running = true;
         boolean checkpointing = true;
+        boolean serving = true;
+        boolean hasGateway = true;
         long oldestReadTimestamp = Long.MAX_VALUE;
         long durableTimestamp;
         private final Map<Integer, Integer> stepsByPartition = new TreeMap<>();
@@ -152,14 +163,17 @@ final class SimulatedCluster extends Ticker implements ControlledLog {
             partitions.forEach(partition -> stepsByPartition.merge(partition, 1, Integer::sum));
             durableTimestamp = checkpointing ? state.lastTimestamp() : durableTimestamp;
             List<PartitionStatus> statuses = partitions.stream()
-                    .map(partition -> hasCopied(partition)
+                    .map(partition -> serving && hasCopied(partition)
                             ? new PartitionStatus(
                                     partition, PartitionStatus.State.SERVING, state.lastTimestamp(), durableTimestamp)
                             : new PartitionStatus(partition, PartitionStatus.State.COPYING, 0, 0))
                     .toList();
             truncationTimestamp = controller
-                    .acceptHeartbeat(
-                            new Heartbeat(identity, 0, statuses, new GatewayStatus(identity.id(), oldestReadTimestamp)))
+                    .acceptHeartbeat(new Heartbeat(
+                            identity,
+                            0,
+                            statuses,
+                            hasGateway ? new GatewayStatus(identity.id(), oldestReadTimestamp) : null))
                     .truncationTimestamp();
         }
     }

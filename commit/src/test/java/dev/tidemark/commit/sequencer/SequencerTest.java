@@ -5,6 +5,7 @@ import static dev.tidemark.commit.sequencer.SequencerFixture.selectKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -13,6 +14,7 @@ import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
 import dev.tidemark.commit.protocol.SequencerResponse.Refused;
 import dev.tidemark.commit.sequencer.SequencerFixture.RequestDraft;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -111,10 +113,36 @@ class SequencerTest {
     }
 
     @Test
-    void requestIdOlderThanRetainedOutcomesIsRefused() {
-        RequestDraft request = log.draftInsert(1).withId(REQUEST_ID);
-        log.submit(new SequencerRequest.Propose(new ControlRecord.RetentionAdvanced(0, log.getTimestamp() + 1)));
-        assertResponse(request, Refused.class);
+    void timedIdIsCheckedAgainstTheHorizonAtCommit() {
+        long millis = log.getTimestamp() / 1_000;
+        TransactionId id = new TransactionId.Request("timed:" + millis + ":a/2");
+        RequestDraft delayed = log.draftInsert(1).withId(id);
+        log.submit(new SequencerRequest.Propose(new ControlRecord.RetentionAdvanced(0, 0, millis * 1_000 + 1, 0)));
+        assertRefusal(delayed.submit().join(), SqlState.REQUEST_TOO_OLD);
+        assertRefusal(
+                log.submit(new SequencerRequest.Fence(id, log.getTimestamp())).join(), SqlState.REQUEST_TOO_OLD);
+        assertResponse(
+                log.draftInsert(1).withId(new TransactionId.Request("timed:" + (millis + 1) + ":a")), Committed.class);
+        assertResponse(log.draftInsert(2).withId(REQUEST_ID), Committed.class);
+    }
+
+    @Test
+    void timedIdThatWouldOutliveItsOutcomeIsRefused() {
+        long maxMillis = (log.getTimestamp() + OutcomeHorizon.MAX_ID_LEAD_MICROS) / 1_000;
+        TransactionId id = new TransactionId.Request("timed:" + (maxMillis + 1_000) + ":a");
+        assertRefusal(log.draftInsert(1).withId(id).submit().join(), SqlState.INVALID_PARAMETER_VALUE);
+        assertRefusal(
+                log.submit(new SequencerRequest.Fence(id, log.getTimestamp())).join(),
+                SqlState.INVALID_PARAMETER_VALUE);
+        assertResponse(
+                log.draftInsert(1).withId(new TransactionId.Request("timed:" + maxMillis + ":a")), Committed.class);
+    }
+
+    private static void assertRefusal(SequencerResponse response, SqlState expected) {
+        assertThat(response)
+                .isInstanceOfSatisfying(
+                        Refused.class,
+                        refused -> assertThat(refused.error().state()).isEqualTo(expected));
     }
 
     @Test

@@ -3,13 +3,9 @@ package dev.tidemark.gateway.coordinator;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.control.GatewayStatus;
-import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerProtocol;
-import dev.tidemark.commit.protocol.SequencerRequest;
-import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -82,12 +78,12 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public Transaction beginTransaction(TransactionOptions options) {
-        return new ClusterTransaction(services, options);
+        return new ResubmittableTransaction(services, options);
     }
 
     @Override
     public @Nullable CommitReport changeCatalog(
-            Catalog newCatalog, List<Statement> writes, TransactionId id, Cancellation cancellation) {
+            Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation) {
         ClusterView view = services.views().refreshView(cancellation);
         if (view.catalog().version() + 1 != newCatalog.version()) {
             return null;
@@ -106,7 +102,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
                             state,
                             workspace,
                             List.of(new CommitRequest.Boundary(writes.size(), id, true)),
-                            newCatalog)
+                            new CommitRound.CatalogChange(newCatalog, digest))
                     .run();
         } catch (Workspace.PlanChangedException e) {
             return null;
@@ -124,38 +120,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     }
 
     @Override
-    public Outcome lookUpOutcome(String requestId, Cancellation cancellation) {
-        TransactionId id = new TransactionId.Request(requestId);
-        RetryPolicy retries = new RetryPolicy(services.platform(), cancellation);
-        while (true) {
-            long timestamp = readLatestTimestamp(cancellation);
-            Outcome outcome = OutcomeReader.open(openSource(cancellation), List.of(id), timestamp)
-                    .awaitOutcomes()
-                    .get(id);
-            if (outcome != null) {
-                return outcome;
-            }
-            if (services.sequencer().sendOnce(new SequencerRequest.Fence(id, timestamp), cancellation)
-                    instanceof SequencerResponse.Done done) {
-                return Outcome.createFence(id, done.timestamp());
-            }
-            retries.waitBeforeRetry("cannot record the outcome of request id \"" + requestId + "\"");
-        }
-    }
-
-    @Override
-    public List<Outcome> listSessionOutcomes(String sessionId, boolean fence, Cancellation cancellation) {
-        if (fence) {
-            services.sequencer()
-                    .sendRequest(
-                            new SequencerRequest.Propose(new ControlRecord.SessionFenced(sessionId)), cancellation);
-        }
-        return OutcomeReader.readSession(openSource(cancellation), sessionId, readLatestTimestamp(cancellation));
-    }
-
-    @Override
-    public long getOutcomesSince() {
-        return services.views().getView().outcomesSince();
+    public OutcomeStore getOutcomes() {
+        return new ClusterOutcomeStore(services);
     }
 
     @Override

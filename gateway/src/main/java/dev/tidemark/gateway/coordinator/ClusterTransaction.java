@@ -7,7 +7,6 @@ import dev.tidemark.commit.change.QueryEnvironment;
 import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.change.StreamedQuery;
-import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Limits;
@@ -45,12 +44,6 @@ final class ClusterTransaction implements Transaction {
     /** Why the transaction can only roll back. */
     private @Nullable SqlError fatalError;
 
-    /** Present once the transaction has turned out to repeat a committed one. It then has no workspace. */
-    private @Nullable Resubmission resubmission;
-
-    /** {@code collision} is the error of the write that met a row of the first submission. */
-    private record Resubmission(Outcome outcome, SqlError collision) {}
-
     ClusterTransaction(Services services, TransactionOptions options) {
         this.services = services;
         state = new TransactionState(services, options);
@@ -61,7 +54,7 @@ final class ClusterTransaction implements Transaction {
         beginCall(cancellation);
         Catalog catalog = services.views().getView().catalog();
         ExecutablePlan plan = statement.planner().apply(catalog);
-        if (plan.readsTables() && !state.getOptions().singleQuery() && resubmission == null) {
+        if (plan.readsTables() && !state.getOptions().singleQuery()) {
             return runValidatedQuery(statement);
         }
         if (plan.readsTables()) {
@@ -110,9 +103,7 @@ final class ClusterTransaction implements Transaction {
     @Override
     public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {
         beginCall(cancellation);
-        if (resubmission != null) {
-            return;
-        }
+
         Workspace current = openWorkspace();
         removeUnanswered(current);
         statements.stream().takeWhile(statement -> statement.input() == null).forEach(current::add);
@@ -123,42 +114,6 @@ final class ClusterTransaction implements Transaction {
     public StatementResult bufferWrite(
             Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
         beginCall(cancellation);
-        if (resubmission != null) {
-            return replayWrite(statement, resubmission);
-        }
-        try {
-            return evaluateWrite(statement);
-        } catch (SqlException e) {
-            Outcome outcome = requestId != null && e.getState() == SqlState.UNIQUE_VIOLATION
-                    ? OutcomeReader.open(state.getSource(), List.of(requestId), getReadTimestamp())
-                            .awaitOutcomes()
-                            .get(requestId)
-                    : null;
-            if (outcome == null || !outcome.committed()) {
-                throw e;
-            }
-            List<Step> writes =
-                    writeIndexes.intStream().mapToObj(bufferedSteps::get).toList();
-            closeWorkspace();
-            writes.forEach(this::addWrite);
-            fatalError = null;
-            resubmission = new Resubmission(outcome, e.getError());
-            return replayWrite(statement, resubmission);
-        }
-    }
-
-    private StatementResult replayWrite(Statement statement, Resubmission first) {
-        if (statement.input() != null) {
-            statement.input().drain(_ -> {});
-        }
-        ExecutablePlan plan = statement.planner().apply(takeSnapshot().catalog());
-        StatementResult result = RecordedOutcomes.replayStatement(
-                LiveStatement.create(plan, statement.context(), null), first.outcome(), bufferedSteps.size());
-        addWrite(new Step(statement, null, false));
-        return result;
-    }
-
-    private StatementResult evaluateWrite(Statement statement) {
         Workspace current = openWorkspace();
         LiveTransaction live = current.getLive();
         int index = bufferedSteps.size();
@@ -255,7 +210,6 @@ final class ClusterTransaction implements Transaction {
         Workspace current = workspace;
         if (current == null) {
             bufferedSteps.subList(startIndex, bufferedSteps.size()).clear();
-            resubmission = bufferedWriteCount == 0 ? null : resubmission;
             return;
         }
         discardChanges(current, () -> {
@@ -297,9 +251,6 @@ final class ClusterTransaction implements Transaction {
         if (bufferedSteps.isEmpty() && steps.isEmpty()) {
             return new CommitReport(
                     List.of(), 0, List.of(), null, 0, state.getProgress().statistics());
-        }
-        if (resubmission != null) {
-            openWorkspace().markResubmitted(resubmission.collision());
         }
         Workspace started = workspace == null ? null : openWorkspace();
         if (validationError != null) {
@@ -360,6 +311,16 @@ final class ClusterTransaction implements Transaction {
         if (snapshot != null) {
             snapshot.close();
         }
+    }
+
+    TransactionState getState() {
+        return state;
+    }
+
+    /** Returns the snapshot, and takes it first if necessary. */
+    ClusterView takeSnapshot(Cancellation cancellation) {
+        beginCall(cancellation);
+        return takeSnapshot();
     }
 
     private void closeWorkspace() {

@@ -1,11 +1,12 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.sql.catalog.Catalog;
 
 /** A committed timestamp, and the catalog and topology at it. */
-record ClusterView(long timestamp, Catalog catalog, Topology topology, long outcomesSince) {
+record ClusterView(long timestamp, Catalog catalog, Topology topology, OutcomeHorizon outcomeHorizon) {
     ClusterView withTimestamp(long newTimestamp) {
-        return new ClusterView(newTimestamp, catalog, topology, outcomesSince);
+        return new ClusterView(newTimestamp, catalog, topology, outcomeHorizon);
     }
 }

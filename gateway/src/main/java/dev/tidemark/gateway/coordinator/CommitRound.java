@@ -5,11 +5,8 @@ import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.StatementOutput;
-import dev.tidemark.commit.outcome.Outcome;
-import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
@@ -18,7 +15,6 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -39,23 +35,29 @@ final class CommitRound {
     private final Workspace workspace;
     private final LiveTransaction live;
     private final List<Boundary> boundaries;
+    private final RecordedOutcomes outcomes;
     private final @Nullable Catalog newCatalog;
     private final ReservationPolicy reservations;
     private boolean hasCaughtUp;
     private long catchUpStartNanos;
     private int mismatchCount;
 
+    /** The catalog that takes effect with the round, and the digest of the DDL statement that made it. */
+    record CatalogChange(Catalog catalog, long digest) {}
+
     CommitRound(
             Services services,
             TransactionState state,
             Workspace workspace,
             List<Boundary> boundaries,
-            @Nullable Catalog newCatalog) {
+            @Nullable CatalogChange catalogChange) {
         this.services = services;
         this.state = state;
         this.workspace = workspace;
         this.boundaries = boundaries;
-        this.newCatalog = newCatalog;
+        newCatalog = catalogChange == null ? null : catalogChange.catalog();
+        outcomes = new RecordedOutcomes(
+                services, state, workspace, boundaries, catalogChange == null ? null : catalogChange.digest());
         live = workspace.getLive();
         reservations = new ReservationPolicy(services.platform().generateRandom());
         catchUpStartNanos = services.platform().getNanos();
@@ -69,21 +71,18 @@ final class CommitRound {
     RoundResult run() {
         state.setPhase(Progress.Phase.READING);
         live.markComplete();
-        if (workspace.getResubmissionError() != null || mayScan()) {
-            RoundResult recorded = replayIfRecorded(openRequestOutcomes());
+        if (mayScan()) {
+            RoundResult recorded = outcomes.replayIfRecorded(outcomes.startRead());
             if (recorded != null) {
                 return recorded;
             }
-            if (workspace.getResubmissionError() != null) {
-                throw workspace.getResubmissionError().toException();
-            }
         }
         while (true) {
-            OutcomeReader recordedOutcomes = openRequestOutcomes();
+            OutcomeReader recordedOutcomes = outcomes.startRead();
             live.prefetchReads();
             // The outcomes are read while the statements are evaluated, which saves nearly every write a round trip.
             live.evaluateStatements();
-            RoundResult result = replayIfRecorded(recordedOutcomes);
+            RoundResult result = outcomes.replayIfRecorded(recordedOutcomes);
             result = result != null || live.isSmall() ? result : prepareLargeTransaction();
             result = result == null ? attemptCommit() : result;
             if (result != null) {
@@ -131,7 +130,8 @@ final class CommitRound {
                     || count == MAX_INITIAL_CATCH_UP_COUNT;
             previousDurationNanos = durationNanos;
         }
-        RoundResult recorded = live.getTimestamp() == checkedTimestamp ? null : replayIfRecorded(openRequestOutcomes());
+        RoundResult recorded =
+                live.getTimestamp() == checkedTimestamp ? null : outcomes.replayIfRecorded(outcomes.startRead());
         if (recorded != null || live.getError() == null) {
             return recorded;
         }
@@ -141,7 +141,12 @@ final class CommitRound {
     /** Returns the result, or null after catching up for another attempt. */
     private @Nullable RoundResult attemptCommit() {
         CommitRequest request = RequestBuilder.build(
-                workspace, state.getArrivalTimestamp(), boundaries, newCatalog, chooseReservation(), this::needsUpload);
+                workspace,
+                state.getArrivalTimestamp(),
+                outcomes.signBoundaries(),
+                newCatalog,
+                chooseReservation(),
+                this::needsUpload);
         state.setPhase(Progress.Phase.COMMITTING);
         state.countAttempt();
         switch (services.sequencer().sendOnce(request, state.getCancellation())) {
@@ -152,7 +157,11 @@ final class CommitRound {
             case SequencerResponse.CatalogMismatch _ -> catchUpToLatestView();
             case SequencerResponse.Refused(SqlError error) -> throw error.toException();
             case SequencerResponse.Indeterminate _ -> {
-                return resolveOutcome();
+                RoundResult result = outcomes.resolveAttempt();
+                if (result != null) {
+                    return result;
+                }
+                workspace.moveTo(refreshView());
             }
             case SequencerResponse.Done done -> throw new IllegalStateException("unexpected response " + done);
         }
@@ -200,37 +209,6 @@ final class CommitRound {
         workspace.moveTo(refreshView());
     }
 
-    /**
-     * Finds out whether an unanswered attempt committed. The barrier first ensures that it cannot commit later, so a
-     * negative answer is final and the next attempt starts clean.
-     */
-    private @Nullable RoundResult resolveOutcome() {
-        List<TransactionId> ids = boundaries.stream().map(Boundary::id).toList();
-        Map<TransactionId, Outcome> outcomes;
-        try {
-            long timestamp = services.sequencer()
-                    .sendRequest(new SequencerRequest.Barrier(ids), state.getCancellation())
-                    .timestamp();
-            outcomes = OutcomeReader.open(state.getSource(), ids, timestamp).awaitOutcomes();
-            if (outcomes.isEmpty()
-                    && services.views().refreshView(state.getCancellation()).outcomesSince() > live.getTimestamp()) {
-                throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "its outcome is no longer retained");
-            }
-        } catch (SqlException e) {
-            throw SqlError.of(
-                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "the transaction may or may not have committed: " + e.getMessage())
-                    .withHint(
-                            "Look it up with tidemark.outcome() or tidemark.session_outcomes(), or send it again with the same request id.")
-                    .toException();
-        }
-        if (!outcomes.isEmpty()) {
-            return RecordedOutcomes.replayOutcomes(workspace, boundaries, outcomes);
-        }
-        workspace.moveTo(refreshView());
-        return null;
-    }
-
     private RoundResult createResult(SequencerResponse.Committed committed) {
         SequencerResponse.Folded folded = committed.folded();
         List<StatementResult> results = new ArrayList<>();
@@ -275,21 +253,5 @@ final class CommitRound {
             throw new Workspace.PlanChangedException();
         }
         return view;
-    }
-
-    /** Session ids need no read: they are new, and {@link #resolveOutcome} accounts for every unanswered attempt. */
-    private OutcomeReader openRequestOutcomes() {
-        List<TransactionId> ids = new ArrayList<>();
-        for (Boundary boundary : boundaries) {
-            if (boundary.id() instanceof TransactionId.Request) {
-                ids.add(boundary.id());
-            }
-        }
-        return OutcomeReader.open(state.getSource(), ids, live.getTimestamp());
-    }
-
-    private @Nullable RoundResult replayIfRecorded(OutcomeReader reader) {
-        Map<TransactionId, Outcome> outcomes = reader.awaitOutcomes();
-        return outcomes.isEmpty() ? null : RecordedOutcomes.replayOutcomes(workspace, boundaries, outcomes);
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.cluster.Topology;
-import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
@@ -34,23 +33,14 @@ public interface Coordinator {
     /**
      * Replaces the catalog, atomically with {@code writes}, which is planned against the catalog before the change.
      *
+     * @param digest that of the DDL statement, which the outcome of a request id records
      * @return null, with nothing written, if the version of {@code newCatalog} is no longer the next one
      */
     @Nullable
-    CommitReport changeCatalog(Catalog newCatalog, List<Statement> writes, TransactionId id, Cancellation cancellation);
+    CommitReport changeCatalog(
+            Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation);
 
-    /** Returns the outcome of {@code requestId}. If it has none, this call records that it will never commit. */
-    Outcome lookUpOutcome(String requestId, Cancellation cancellation);
-
-    /**
-     * Returns the retained outcomes of the session's transactions that had no request id, oldest first.
-     *
-     * @param fence whether to first stop the session from ever committing again, which makes the answer final
-     */
-    List<Outcome> listSessionOutcomes(String sessionId, boolean fence, Cancellation cancellation);
-
-    /** Returns the timestamp from which all outcomes are retained. */
-    long getOutcomesSince();
+    OutcomeStore getOutcomes();
 
     /** Returns the stored tables. The caller must hold the history that it reads. */
     ClusterSource openSource(Cancellation cancellation);

@@ -1,31 +1,154 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeErrors;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
+import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a round from the outcomes that its transaction ids already have, instead of running it again. */
+/** Connects one {@link CommitRound} to the outcomes of its transaction ids: those that exist answer it instead of a commit. */
 final class RecordedOutcomes {
-    private static final String OTHER_STATEMENTS = "was committed by a transaction with other statements";
+    private final Services services;
+    private final TransactionState state;
+    private final Workspace workspace;
+    private final LiveTransaction live;
+    private final List<Boundary> boundaries;
 
-    private RecordedOutcomes() {}
+    /** Session ids need no read: they are new, and {@link #resolveAttempt} accounts for every unanswered attempt. */
+    private final List<TransactionId> requestIds = new ArrayList<>(1);
+
+    /** Present if the round is a DDL statement. Its writes depend on the catalog, so they do not identify it. */
+    private final @Nullable Long definitionDigest;
+
+    RecordedOutcomes(
+            Services services,
+            TransactionState state,
+            Workspace workspace,
+            List<Boundary> boundaries,
+            @Nullable Long definitionDigest) {
+        this.services = services;
+        this.state = state;
+        this.workspace = workspace;
+        this.boundaries = boundaries;
+        this.definitionDigest = definitionDigest;
+        live = workspace.getLive();
+        for (Boundary boundary : boundaries) {
+            if (boundary.id() instanceof TransactionId.Request) {
+                requestIds.add(boundary.id());
+            }
+        }
+    }
+
+    /** Starts to read the outcomes of the request ids at the timestamp of the workspace. */
+    OutcomeReader startRead() {
+        return new OutcomeReader(state.getSource(), requestIds, live.getTimestamp(), getHorizon());
+    }
+
+    /** Returns the recorded result, or null if the round may commit. */
+    @Nullable
+    RoundResult replayIfRecorded(OutcomeReader reader) {
+        Map<TransactionId, Outcome> outcomes = reader.awaitOutcomes();
+        if (!outcomes.isEmpty()) {
+            return replayOutcomes(outcomes);
+        }
+        // The sequencer decides this. But a large transaction that fails, perhaps on its own earlier rows, never gets
+        // there.
+        if (boundaries.getFirst().id() instanceof TransactionId.Request id
+                && getHorizon().isExpired(id)) {
+            throw OutcomeErrors.createTooOld(id).toException();
+        }
+        return null;
+    }
+
+    /** Returns the boundaries for a commit request, with a signature for each request id that can commit in it. */
+    List<Boundary> signBoundaries() {
+        if (requestIds.isEmpty()) {
+            return boundaries;
+        }
+        // A fold can make the first failing statement succeed, and the request lacks the later ones.
+        int succeededCount = live.getSucceededCount();
+        boolean mayRecover = succeededCount < live.getStatements().size()
+                && live.getStatements().get(succeededCount).getFixedError() == null;
+        List<Boundary> signed = new ArrayList<>(boundaries.size());
+        int startIndex = 0;
+        for (Boundary boundary : boundaries) {
+            signed.add(
+                    boundary.id() instanceof TransactionId.Request
+                                    && boundary.endIndex() <= succeededCount + (mayRecover ? 1 : 0)
+                            ? new Boundary(
+                                    boundary.endIndex(),
+                                    boundary.id(),
+                                    boundary.commitPoint(),
+                                    createSignature(startIndex, boundary).encode())
+                            : boundary);
+            startIndex = boundary.endIndex();
+        }
+        return signed;
+    }
+
+    /**
+     * Finds out whether an unanswered attempt committed, and returns null if not. The barrier first ensures that it cannot
+     * commit later, so a negative answer is final and the next attempt starts clean.
+     */
+    @Nullable
+    RoundResult resolveAttempt() {
+        List<TransactionId> ids = boundaries.stream().map(Boundary::id).toList();
+        Map<TransactionId, Outcome> outcomes;
+        try {
+            long timestamp = services.sequencer()
+                    .sendRequest(new SequencerRequest.Barrier(ids), state.getCancellation())
+                    .timestamp();
+            outcomes = new OutcomeReader(state.getSource(), ids, timestamp, getHorizon()).awaitOutcomes();
+            if (outcomes.size() < ids.size()
+                    && services.views()
+                                    .refreshView(state.getCancellation())
+                                    .outcomeHorizon()
+                                    .getRetainedSince(ids.getFirst())
+                            > live.getTimestamp()) {
+                throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "its outcome is no longer retained");
+            }
+        } catch (SqlException e) {
+            throw SqlError.of(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the transaction may or may not have committed: " + e.getMessage())
+                    .withHint(
+                            "Look it up with tidemark.outcome() or tidemark.session_outcomes(), or send it again with the same request id.")
+                    .toException();
+        }
+        if (!outcomes.isEmpty()) {
+            return replayOutcomes(outcomes);
+        }
+        return null;
+    }
+
+    private OutcomeSignature createSignature(int startIndex, Boundary boundary) {
+        if (definitionDigest != null) {
+            return OutcomeReplay.createDefinitionSignature(definitionDigest);
+        }
+        long[] digests = streamRecordedIndexes(startIndex, boundary)
+                .mapToLong(index -> workspace.getStatement(index).digest().getAsLong())
+                .toArray();
+        return OutcomeSignature.create(digests, state.getSentResults().findInteraction(boundary.id()));
+    }
 
     /** Returns the result of the leading transactions that are committed. {@code outcomes} must not be empty. */
-    static RoundResult replayOutcomes(
-            Workspace workspace, List<Boundary> boundaries, Map<TransactionId, Outcome> outcomes) {
-        List<LiveStatement> statements = workspace.getLive().getStatements();
+    private RoundResult replayOutcomes(Map<TransactionId, Outcome> outcomes) {
         List<StatementResult> results = new ArrayList<>();
         List<Long> timestamps = new ArrayList<>();
         for (Boundary boundary : boundaries) {
@@ -33,76 +156,100 @@ final class RecordedOutcomes {
             if (outcome == null || !outcome.committed()) {
                 break;
             }
-            List<LiveStatement> transaction = statements.subList(results.size(), boundary.endIndex());
-            if (outcome.outputs().size()
-                    != transaction.stream()
-                            .filter(statement -> !statement.isDiscarded())
-                            .count()) {
-                throw createRefusal(outcome, OTHER_STATEMENTS);
+            try {
+                results.addAll(replayTransaction(results.size(), boundary, outcome));
+            } catch (SqlException e) {
+                return new RoundResult(results, results.size(), timestamps, e.getError(), 0);
             }
-            Iterator<StatementOutput> outputs = outcome.outputs().iterator();
-            transaction.forEach(statement -> results.add(
-                    statement.isDiscarded()
-                            ? Results.takeResult(statement, null)
-                            : createResult(workspace, statement, outcome, outputs.next())));
             timestamps.add(outcome.timestamp());
         }
         if (timestamps.isEmpty()) {
-            Outcome outcome = boundaries.stream()
-                    .map(boundary -> outcomes.get(boundary.id()))
-                    .filter(Objects::nonNull)
-                    .findFirst()
-                    .orElseThrow();
-            throw createRefusal(
-                    outcome,
-                    outcome.committed() ? OTHER_STATEMENTS : "was reported as not_committed and can never commit");
+            throw createRefusal(outcomes).toException();
         }
         return new RoundResult(results, results.size(), timestamps, null, 0);
     }
 
-    /** Returns the recorded result of the statement at {@code index} in the committed transaction of {@code outcome}. */
-    static StatementResult replayStatement(LiveStatement statement, Outcome outcome, int index) {
-        if (index >= outcome.outputs().size()) {
-            throw createRefusal(outcome, OTHER_STATEMENTS);
+    private SqlError createRefusal(Map<TransactionId, Outcome> outcomes) {
+        Outcome outcome = boundaries.stream()
+                .map(boundary -> outcomes.get(boundary.id()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
+        if (boundaries.getFirst().id() instanceof TransactionId.Request first
+                && !outcome.id().equals(first)
+                && getHorizon().isExpired(first)) {
+            return OutcomeErrors.createTooOld(first);
         }
-        return createResult(null, statement, outcome, outcome.outputs().get(index));
+        if (outcome.committed()) {
+            return OutcomeErrors.createOtherStatements(outcome);
+        }
+        SqlError fenced = OutcomeErrors.createFenced(outcome.id());
+        return outcome.id().equals(boundaries.getFirst().id()) ? fenced : OutcomeErrors.createRestFenced(fenced);
     }
 
-    private static StatementResult createResult(
-            @Nullable Workspace workspace, LiveStatement statement, Outcome outcome, StatementOutput output) {
-        ExecutablePlan plan = statement.getPlan();
-        if (plan == null
-                || plan.getResultTypeHash() != output.resultTypeHash()
-                || statement.isQuery() != output.isQuery()) {
-            throw createRefusal(
-                    outcome,
-                    "is already committed at timestamp " + outcome.timestamp()
-                            + " by a statement with other result columns");
-        }
-        if (outcome.stageId() == 0) {
-            return Results.create(statement, output);
-        }
-        Stage stage = workspace == null ? null : workspace.getStage();
-        if (workspace != null && stage != null && stage.getId() == outcome.stageId()) {
+    private List<StatementResult> replayTransaction(int startIndex, Boundary boundary, Outcome outcome) {
+        OutcomeReplay replay = new OutcomeReplay(outcome, getHorizon());
+        Stage stage = workspace.getStage();
+        boolean isOwnStage = stage != null && stage.getId() == outcome.stageId();
+        if (isOwnStage) {
             workspace.markStageCommitted();
-            return Results.takeResult(statement, output);
         }
-        if (output.rowCount() > 0 && statement.returnsRows()) {
-            throw createRefusal(
-                    outcome,
-                    "is already committed at timestamp " + outcome.timestamp() + " with " + outcome.getRowCount()
-                            + " rows, but its result rows were too many to retain");
+        if (definitionDigest != null) {
+            return List.of(new StatementResult(replay.replayDefinition(definitionDigest), UpdateCursor.of(List.of())));
         }
-        return Results.create(
-                statement,
-                new StatementOutput(output.rowCount(), List.of(), output.isQuery(), output.resultTypeHash()));
+        replay.skipUndoneWrites();
+        List<LiveStatement> recorded = new ArrayList<>();
+        List<StatementOutput> outputs = new ArrayList<>();
+        streamRecordedIndexes(startIndex, boundary).forEach(index -> {
+            recorded.add(live.getStatements().get(index));
+            outputs.add(replay.replayStatement(workspace.getStatement(index), recorded.getLast()));
+        });
+        replay.checkComplete();
+        checkSentResults(replay, recorded, outputs);
+        Iterator<StatementOutput> remaining = outputs.iterator();
+        List<StatementResult> results = new ArrayList<>();
+        for (LiveStatement statement : live.getStatements().subList(startIndex, boundary.endIndex())) {
+            StatementOutput output = statement.isDiscarded() ? null : remaining.next();
+            results.add(
+                    output == null || isOwnStage
+                            ? Results.takeResult(statement, output)
+                            : replay.createResult(statement, output));
+        }
+        return results;
     }
 
-    private static SqlException createRefusal(Outcome outcome, String reason) {
-        return SqlError.of(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "request id \"" + outcome.id().getKeyColumns().get(0) + "\" " + reason)
-                .withHint("Use a new request id for a new transaction.")
-                .toException();
+    /** An outcome omits the statements that are only validated. */
+    private IntStream streamRecordedIndexes(int startIndex, Boundary boundary) {
+        return IntStream.range(startIndex, boundary.endIndex())
+                .filter(index -> !live.getStatements().get(index).isDiscarded());
+    }
+
+    /** If another submission committed after this one had sent results, those may show values that are not stored. */
+    private void checkSentResults(OutcomeReplay replay, List<LiveStatement> statements, List<StatementOutput> outputs) {
+        SentResults sent = state.getSentResults();
+        OutcomeSignature.Interaction own =
+                sent.findInteraction(replay.getOutcome().id());
+        OutcomeSignature signature = replay.getOutcome().signature();
+        if (own == null
+                || replay.getOutcome().id() instanceof TransactionId.Session
+                || (signature != null
+                        && signature.interaction() != null
+                        && signature.interaction().submissionId() == own.submissionId())) {
+            return;
+        }
+        boolean differs = sent.hasQueryAfterWrite();
+        for (int index = 0; index < sent.getWrites().size(); index++) {
+            long rowCount = sent.getWrites().get(index).rowCount();
+            differs |= rowCount != outputs.get(index).rowCount()
+                    || (rowCount > 0 && statements.get(index).returnsRows());
+        }
+        if (differs) {
+            throw replay.createUnavailable(
+                    "a concurrent submission did that, and its results may differ from those that this session has received");
+        }
+    }
+
+    private OutcomeHorizon getHorizon() {
+        return services.views().getView().outcomeHorizon();
     }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param planner returns the plan for a catalog, normally from the plan cache. It is called again if the catalog changes.
  * @param input the rows of COPY; it may block, and throws {@link SqlException} for bad input
  * @param hidesRowCount whether the client does not learn the row count, as for TRUNCATE
+ * @param digest returns a hash of the user, the text and the parameter values. It skips any {@code input} that is unread.
  */
 public record Statement(
         Function<Catalog, ExecutablePlan> planner,
         StatementContext context,
         @Nullable UpdateCursor input,
-        boolean hidesRowCount) {
+        boolean hidesRowCount,
+        LongSupplier digest) {
+    /** Creates a statement of the system, which no client resubmits. */
     public Statement(
             Function<Catalog, ExecutablePlan> planner, StatementContext context, @Nullable UpdateCursor input) {
-        this(planner, context, input, false);
+        this(planner, context, input, false, () -> 0);
     }
 }

@@ -23,8 +23,8 @@ public interface Transaction extends AutoCloseable {
      * Evaluates and buffers a write whose result is needed before the commit. Throws its error, if any. The commit fails with
      * 40001 unless the write gives the same result or data-dependent error there, even if it is rolled back by then.
      *
-     * @param requestId the id that the transaction is expected to commit under. If that has committed and the write collides
-     *     with an existing key, this and the later writes return their recorded results, and the commit writes nothing.
+     * @param requestId the id that the transaction is expected to commit under. If that has committed, the writes return
+     *     their recorded results, and the commit writes nothing.
      */
     StatementResult bufferWrite(
             Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation);

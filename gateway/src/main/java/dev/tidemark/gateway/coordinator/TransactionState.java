@@ -13,6 +13,7 @@ final class TransactionState {
     private final long arrivalTimestamp;
     private final DataflowLimits limits;
     private final ClusterSource source;
+    private final SentResults sentResults = new SentResults();
 
     private Cancellation cancellation = new Cancellation();
     private Catalog catalog;
@@ -43,6 +44,10 @@ final class TransactionState {
     /** Returns the limits of the transaction, whose memory context the owner of this state closes. */
     DataflowLimits getLimits() {
         return limits;
+    }
+
+    SentResults getSentResults() {
+        return sentResults;
     }
 
     ClusterSource getSource() {

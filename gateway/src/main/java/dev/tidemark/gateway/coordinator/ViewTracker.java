@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.sql.catalog.Catalog;
@@ -25,7 +26,7 @@ final class ViewTracker implements AutoCloseable {
     private final LeaderCaller leader;
     private final Platform platform;
     private final AtomicReference<ClusterView> view =
-            new AtomicReference<>(new ClusterView(0, Catalog.INITIAL, Topology.UNINITIALIZED, 0));
+            new AtomicReference<>(new ClusterView(0, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL));
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("view-tracker").daemon().factory());
     private boolean callInFlight;
@@ -111,7 +112,7 @@ final class ViewTracker implements AutoCloseable {
                 response.timestamp(),
                 Objects.requireNonNullElse(response.catalog(), known.catalog()),
                 Objects.requireNonNullElse(response.topology(), known.topology()),
-                response.outcomesSince());
+                response.outcomeHorizon());
         // A later timestamp was observed under the known catalog, so the catalog has not changed in between.
         view.updateAndGet(current ->
                 current.timestamp() > received.timestamp() ? received.withTimestamp(current.timestamp()) : received);

@@ -52,7 +52,6 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private final DataflowLimits limits;
     private volatile @Nullable Stage stage;
     private boolean stageCommitted;
-    private @Nullable SqlError resubmissionError;
 
     /** Ends an evaluation whose plans a catalog change has invalidated. */
     static final class PlanChangedException extends RuntimeException {
@@ -105,6 +104,10 @@ final class Workspace implements TransactionHost, AutoCloseable {
         } catch (SqlException e) {
             live.add(LiveStatement.createFailed(e.getError()));
         }
+    }
+
+    Statement getStatement(int index) {
+        return statements.get(index);
     }
 
     boolean hasStatement(int index, Statement statement) {
@@ -162,16 +165,6 @@ final class Workspace implements TransactionHost, AutoCloseable {
     boolean hasUnreadInput() {
         return statements.subList(live.getSucceededCount(), statements.size()).stream()
                 .anyMatch(statement -> statement.input() != null);
-    }
-
-    /** Forbids evaluating the statements: unless their transaction has a recorded outcome, it fails with {@code error}. */
-    void markResubmitted(SqlError error) {
-        resubmissionError = error;
-    }
-
-    @Nullable
-    SqlError getResubmissionError() {
-        return resubmissionError;
     }
 
     void markStageCommitted() {

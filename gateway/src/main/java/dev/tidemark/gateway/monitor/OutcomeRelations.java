@@ -7,38 +7,74 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.gateway.coordinator.OutcomeStore;
 import dev.tidemark.sql.catalog.UserDefinition;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The look-up of transactions whose acknowledgment was lost. */
 final class OutcomeRelations {
     private static final String OUTCOME_COLUMNS =
             "status text, commit_timestamp int8, row_count int8, retained_since int8";
 
-    private final Coordinator coordinator;
+    private final OutcomeStore outcomes;
 
-    OutcomeRelations(Coordinator coordinator) {
-        this.coordinator = coordinator;
+    OutcomeRelations(OutcomeStore outcomes) {
+        this.outcomes = outcomes;
     }
 
     void defineRelations(SystemRelations relations) {
-        relations.defineFunction("outcome", OUTCOME_COLUMNS, this::readOutcome);
+        relations.defineFunction(
+                "outcome",
+                OUTCOME_COLUMNS + ", transaction_count int8, commit_timestamps _int8, row_counts _int8",
+                this::readOutcome);
         relations.defineFunction("session_outcomes", "sequence int8, " + OUTCOME_COLUMNS, this::readSessionOutcomes);
+        relations.defineFunction("purge_outcomes", SqlType.TIMESTAMPTZ, "retained_since int8", this::purgeOutcomes);
     }
 
     private List<Row> readOutcome(SystemRelations.Request request) {
-        return List.of(formatOutcome(coordinator.lookUpOutcome(getId(request), request.getCancellation())));
+        OutcomeStore.LookUp lookUp =
+                outcomes.lookUpPipeline(TransactionId.Request.parse(getId(request)), request.getCancellation());
+        List<Outcome> committed = lookUp.committed();
+        Row transactions = lookUp.isKnown()
+                ? Row.of(
+                        (long) committed.size(),
+                        createArray(committed, Outcome::timestamp),
+                        createArray(committed, Outcome::getRowCount))
+                : Row.of(null, null, null);
+        return List.of(formatOutcome(committed.isEmpty() ? null : committed.getFirst(), lookUp)
+                .concat(transactions));
     }
 
     /** Another session's list is made final, because its gateway may still be running input that it has received. */
     private List<Row> readSessionOutcomes(SystemRelations.Request request) {
         String sessionId = getId(request);
         boolean fence = !sessionId.equals(request.activity().getSessionId());
-        return coordinator.listSessionOutcomes(sessionId, fence, request.getCancellation()).stream()
+        OutcomeStore.LookUp lookUp = outcomes.lookUpSession(sessionId, fence, request.getCancellation());
+        if (!lookUp.isKnown()) {
+            return List.of(Row.of((Object) null).concat(formatOutcome(null, lookUp)));
+        }
+        return lookUp.committed().stream()
                 .map(outcome -> Row.of(((TransactionId.Session) outcome.id()).sequence())
-                        .concat(formatOutcome(outcome)))
+                        .concat(formatOutcome(outcome, lookUp)))
                 .toList();
+    }
+
+    private List<Row> purgeOutcomes(SystemRelations.Request request) {
+        if (request.role() != UserDefinition.Role.ADMINISTRATOR) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied: tidemark.purge_outcomes needs an administrator");
+        }
+        if (!(request.arguments().get(0) instanceof Long time) || time > SessionActivity.getNowMicros()) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the argument of tidemark.purge_outcomes must be a time in the past");
+        }
+        return List.of(
+                Row.of(outcomes.purgeOutcomes(time, request.getCancellation()).purgeTimestamp()));
     }
 
     private static String getId(SystemRelations.Request request) {
@@ -56,9 +92,13 @@ final class OutcomeRelations {
         return id;
     }
 
-    private Row formatOutcome(Outcome outcome) {
-        return outcome.committed()
-                ? Row.of("committed", outcome.timestamp(), outcome.getRowCount(), coordinator.getOutcomesSince())
-                : Row.of("not_committed", null, null, coordinator.getOutcomesSince());
+    private static Row formatOutcome(@Nullable Outcome committed, OutcomeStore.LookUp lookUp) {
+        return committed != null
+                ? Row.of("committed", committed.timestamp(), committed.getRowCount(), lookUp.retainedSince())
+                : Row.of(lookUp.isKnown() ? "not_committed" : "unknown", null, null, lookUp.retainedSince());
+    }
+
+    private static Object createArray(List<Outcome> outcomes, Function<Outcome, Long> element) {
+        return Row.of(outcomes.stream().map(element).toArray());
     }
 }

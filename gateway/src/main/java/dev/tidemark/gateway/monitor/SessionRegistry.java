@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.monitor;
 
 import com.google.common.base.Preconditions;
+import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -72,14 +73,19 @@ public final class SessionRegistry implements AutoCloseable {
         return nodeId;
     }
 
-    public SessionActivity registerConnection(ClientConnection connection) {
+    /** {@code startTimestamp} is a committed timestamp. */
+    public SessionActivity registerConnection(ClientConnection connection, long startTimestamp) {
         if (connections.size() >= maxSessionCount + SPARE_CONNECTION_COUNT) {
             throw createTooManyConnections();
         }
         while (true) {
             long sequence = connectionSequence.incrementAndGet();
             SessionActivity activity = new SessionActivity(
-                    createSessionId(sequence), createProcessId(nodeId, sequence), random.nextInt(), connection, timer);
+                    SessionIds.createId(createSessionName(sequence), startTimestamp),
+                    createProcessId(nodeId, sequence),
+                    random.nextInt(),
+                    connection,
+                    timer);
             if (connections.putIfAbsent(activity.getProcessId(), activity) == null) {
                 return activity;
             }
@@ -87,7 +93,7 @@ public final class SessionRegistry implements AutoCloseable {
     }
 
     /** The random part keeps ids unique across restarts, and keeps one user from guessing and fencing another's session. */
-    private String createSessionId(long sequence) {
+    private String createSessionName(long sequence) {
         return nodeId + "-" + Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX) + "-" + sequence;
     }
 

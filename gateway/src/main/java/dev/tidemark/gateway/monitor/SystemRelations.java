@@ -55,7 +55,7 @@ public final class SystemRelations {
     public static SystemRelations create(
             Coordinator coordinator, SessionDirectory directory, LeaderClient leader, UserDirectory users) {
         SystemRelations relations = new SystemRelations();
-        new OutcomeRelations(coordinator).defineRelations(relations);
+        new OutcomeRelations(coordinator.getOutcomes()).defineRelations(relations);
         new SessionRelations(directory).defineRelations(relations);
         new ClusterRelations(coordinator, leader, users).defineRelations(relations);
         for (CatalogTable table : PgCatalog.createTables(relations.getObjects())) {
@@ -83,8 +83,12 @@ public final class SystemRelations {
 
     /** Defines a function of one text argument, as {@link #defineTable} does a table. */
     void defineFunction(String name, String columns, Function<Request, List<Row>> reader) {
+        defineFunction(name, SqlType.TEXT, columns, reader);
+    }
+
+    void defineFunction(String name, SqlType argumentType, String columns, Function<Request, List<Row>> reader) {
         defineRelation(
-                new SystemObject.TableFunction(SCHEMA, name, List.of(SqlType.TEXT), ResultColumn.parseColumns(columns)),
+                new SystemObject.TableFunction(SCHEMA, name, List.of(argumentType), ResultColumn.parseColumns(columns)),
                 reader);
     }
 

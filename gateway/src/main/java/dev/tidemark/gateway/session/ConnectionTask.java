@@ -30,7 +30,9 @@ public final class ConnectionTask implements Runnable {
         MessageWriter writer = new MessageWriter(new OutputBuffer(connection));
         SessionActivity activity = null;
         try {
-            activity = services.registry().registerConnection(connection);
+            activity = services.registry()
+                    .registerConnection(
+                            connection, services.coordinator().getOutcomes().getKnownTimestamp());
             SessionSettings settings = new Handshake(services, reader, writer, activity).run();
             try (Session session = new Session(services, reader, writer, memory, activity, settings)) {
                 ScopedValue.where(Sleep.SESSION_CANCELLATION, activity::getCancellation)

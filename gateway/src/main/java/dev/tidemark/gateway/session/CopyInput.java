@@ -1,5 +1,8 @@
 package dev.tidemark.gateway.session;
 
+import com.google.common.base.Verify;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -16,6 +19,7 @@ import dev.tidemark.sql.copy.CopyReader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +35,15 @@ final class CopyInput implements ClientInput {
     private final CopyReader format;
     private final Runnable interruptCheck;
     private final Queue<byte[]> chunks = new ArrayDeque<>();
+    private final @Nullable Hasher hasher;
+    private @Nullable HashCode dataHash;
+    private boolean skipped;
     private boolean complete;
     private boolean finished;
 
-    CopyInput(MessageReader reader, CopyReader format, SessionActivity activity) {
+    /** {@code mayHaveRequestId} is whether the COPY may need {@link #getDataHash}, which costs time for every byte. */
+    CopyInput(MessageReader reader, CopyReader format, SessionActivity activity, boolean mayHaveRequestId) {
+        hasher = mayHaveRequestId ? StatementDigests.createHasher() : null;
         this.reader = reader;
         this.format = format;
         this.interruptCheck = () -> activity.getCancellation().throwIfCancelled();
@@ -55,11 +64,22 @@ final class CopyInput implements ClientInput {
         }
     }
 
-    /** Discards the rest of the data. A resubmitted COPY gets its first outcome without reading it. */
+    /** Discards the rest of the data.  */
     void skipRemaining() {
         while (!complete) {
-            receiveChunk();
+            skipped |= receiveChunk() != null;
         }
+    }
+
+    /** Returns the hash of all data, and skips what has not been received. Without a hasher it matches no other COPY. */
+    HashCode getDataHash() {
+        if (dataHash == null) {
+            skipRemaining();
+            dataHash = hasher != null
+                    ? hasher.hash()
+                    : HashCode.fromLong(ThreadLocalRandom.current().nextLong());
+        }
+        return dataHash;
     }
 
     @Override
@@ -72,6 +92,7 @@ final class CopyInput implements ClientInput {
         if (finished) {
             return null;
         }
+        Verify.verify(!skipped, "the data of COPY is read after a part of it was skipped");
         UpdateBatch batch = new UpdateBatch(1);
         Consumer<Row> collector = row -> batch.add(new Update(row, 1));
         while (!finished && !batch.isFull()) {
@@ -96,6 +117,9 @@ final class CopyInput implements ClientInput {
             interruptCheck.run();
             switch (reader.readMessage(interruptCheck)) {
                 case FrontendMessage.CopyData(byte[] data) -> {
+                    if (hasher != null) {
+                        hasher.putBytes(data);
+                    }
                     return data;
                 }
                 case Signal.COPY_DONE -> complete = true;

@@ -29,6 +29,7 @@ final class DdlExecutor {
     private final Action.Ddl ddl;
     private final StatementContext context;
     private final Consumer<Catalog> accessCheck;
+    private final long digest;
     private long rowCount;
 
     /** {@code accessCheck} throws unless the session's user may run the statement under a catalog. */
@@ -37,12 +38,14 @@ final class DdlExecutor {
             UserDirectory users,
             Action.Ddl ddl,
             StatementContext context,
+            long digest,
             Consumer<Catalog> accessCheck) {
         this.accessCheck = accessCheck;
         this.resources = resources;
         this.users = users;
         this.ddl = ddl;
         this.context = context;
+        this.digest = digest;
         ddl.settings().forEach(Setting::checkDefault);
     }
 
@@ -81,7 +84,7 @@ final class DdlExecutor {
         }
     }
 
-    /** Returns false if the step has nothing to change. */
+    /** Returns false if the later steps must be skipped. */
     private boolean runStep(DdlStep step, boolean last, DdlCommitter committer, Cancellation cancellation) {
         while (true) {
             Catalog catalog = resources.coordinator().refreshCatalog(cancellation);
@@ -89,11 +92,18 @@ final class DdlExecutor {
                 // Later steps only complete or undo what the user was allowed to start.
                 accessCheck.accept(catalog);
             }
+            boolean isUndo = step == ddl.undo();
+            // This read follows that of the catalog, so the step never meets the changes of another submission.
+            if (!isUndo && committer.replayIfCommitted(digest, cancellation) instanceof Long recordedCount) {
+                rowCount = recordedCount;
+                return false;
+            }
             DdlStep.Result result =
                     step.apply(ddl.administrative() ? users.includeInitialUser(catalog) : catalog, context);
-            Catalog changed = result.catalog();
+            boolean recordsNoChange = result.catalog() == null && !isUndo && committer.hasRequestId();
+            Catalog changed = recordsNoChange ? catalog.withNextVersion() : result.catalog();
             if (changed != null) {
-                if (ddl.administrative()) {
+                if (ddl.administrative() && !recordsNoChange) {
                     users.checkAdministratorCanLogIn(changed);
                 }
                 Long writtenCount = committer.commitCatalog(
@@ -101,7 +111,8 @@ final class DdlExecutor {
                         result.writes().stream()
                                 .map(write -> createWrite(write, changed))
                                 .toList(),
-                        last,
+                        digest,
+                        last || recordsNoChange,
                         cancellation);
                 if (writtenCount == null) {
                     continue;
@@ -109,7 +120,7 @@ final class DdlExecutor {
                 rowCount += writtenCount;
             }
             result.notices().forEach(notice -> resources.sendNotice(MessageWriter.Severity.NOTICE, notice));
-            return changed != null;
+            return result.catalog() != null;
         }
     }
 

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.wire.Formats;
+import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
@@ -17,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** A statement with its parameters, and the rows that it has not sent yet. */
 final class Portal {
     private static final int OVERHEAD_BYTES = 256;
+    private static final byte[] @Nullable [] NO_TEXTS = {};
 
     private final PreparedStatement statement;
     private final Row parameters;
     private final Formats resultFormats;
     private final int inputBytes;
+    private byte[] @Nullable [] untypedTexts = NO_TEXTS;
     private CompiledStatement compiled;
     private State state = State.NEW;
     private Description description = Description.NONE;
@@ -63,6 +66,22 @@ final class Portal {
 
     Row getParameters() {
         return parameters;
+    }
+
+    /** Keeps the parameters of {@code bind} that are in text format and have no declared type, for the statement's digest. */
+    void retainUntypedTexts(FrontendMessage.Bind bind) {
+        untypedTexts = bind.parameters().clone();
+        for (int index = 0; index < untypedTexts.length; index++) {
+            if (statement.isDeclared(index)
+                    || bind.parameterFormats().isBinary(index)
+                    || parameters.get(index) instanceof String) {
+                untypedTexts[index] = null;
+            }
+        }
+    }
+
+    byte @Nullable [] findUntypedText(int parameterIndex) {
+        return parameterIndex < untypedTexts.length ? untypedTexts[parameterIndex] : null;
     }
 
     Formats getResultFormats() {

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.session;
 
+import com.google.common.hash.HashCode;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
@@ -25,6 +26,7 @@ final class PreparedStatement {
     private final int[] declaredOids;
     private final @Nullable Row literalValues;
     private final long planBytes;
+    private @Nullable HashCode textHash;
     private boolean executed;
     private CompiledStatement compiled;
 
@@ -55,6 +57,18 @@ final class PreparedStatement {
                 : text;
     }
 
+    HashCode getTextHash() {
+        if (textHash == null) {
+            textHash = StatementDigests.hashText(text);
+        }
+        return textHash;
+    }
+
+    /** Returns whether the client gave the type of a parameter, as opposed to leaving it to the planner. */
+    boolean isDeclared(int parameterIndex) {
+        return parameterIndex < declaredOids.length && StatementPreparer.isDeclared(declaredOids[parameterIndex]);
+    }
+
     long getRetainedBytes() {
         return OVERHEAD_BYTES + planBytes;
     }
@@ -73,7 +87,7 @@ final class PreparedStatement {
     /** Returns the declared OIDs, which may be aliases of our types, and the inferred ones for the rest. */
     int[] getParameterOids() {
         return IntStream.range(0, parameterTypes.size())
-                .map(index -> index < declaredOids.length && StatementPreparer.isDeclared(declaredOids[index])
+                .map(index -> isDeclared(index)
                         ? declaredOids[index]
                         : parameterTypes.get(index).getOid())
                 .toArray();

@@ -82,9 +82,11 @@ final class QueryProtocol {
         PreparedStatement statement = store.getStatement(bind.statementName());
         preparer.revalidatePlan(statement);
         Row parameters = preparer.decodeParameters(statement, bind);
-        store.addPortal(
-                bind.portalName(),
-                createPortal(statement, parameters, bind.resultFormats(), reader.getLastMessageBytes()));
+        Portal portal = createPortal(statement, parameters, bind.resultFormats(), reader.getLastMessageBytes());
+        if (portal.getStatement() == statement && parameters.getWidth() > 0) {
+            portal.retainUntypedTexts(bind);
+        }
+        store.addPortal(bind.portalName(), portal);
         writer.writeSignal(Signal.BIND_COMPLETE);
     }
 

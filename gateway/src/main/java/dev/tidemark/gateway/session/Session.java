@@ -141,6 +141,9 @@ final class Session implements AutoCloseable {
     private void endPipeline() {
         if (!skippingToSync) {
             machine.endStatements();
+            if (!machine.isInTransactionBlock()) {
+                settings.checkLocalRequestIdUsed();
+            }
         }
         sendReadyForQuery();
     }
@@ -164,7 +167,7 @@ final class Session implements AutoCloseable {
             store.closePortals();
         }
         machine.endPipeline();
-        settings.endPipeline(writer::writeParameterStatus);
+        settings.endPipeline(inBlock, writer::writeParameterStatus);
         writer.writeReadyForQuery(machine.getStatus());
         inPipeline = false;
         skippingToSync = false;

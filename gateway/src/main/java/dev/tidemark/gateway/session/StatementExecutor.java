@@ -208,7 +208,11 @@ final class StatementExecutor {
                 .writer()
                 .writeCopyInResponse(copy.columns().size(), copy.options().format() == CopyOptions.Format.BINARY);
         resources.writer().getOutput().flush();
-        CopyInput input = new CopyInput(reader, format, resources.activity());
+        CopyInput input = new CopyInput(
+                reader,
+                format,
+                resources.activity(),
+                settings.peekRequestId() != null || machine.isInTransactionBlock());
 
         long inputBytes = input.prefetchData(resources.memory());
         machine.submitWrite(
@@ -270,7 +274,12 @@ final class StatementExecutor {
 
     private void executeDdl(Portal portal, Action.Ddl ddl, StatementContext context, Position position) {
         DdlExecutor executor = new DdlExecutor(
-                resources, services.users(), ddl, context, catalog -> access.checkRole(portal.getPlan(), catalog));
+                resources,
+                services.users(),
+                ddl,
+                context,
+                computeDigest(portal, null),
+                catalog -> access.checkRole(portal.getPlan(), catalog));
         Runnable interruptCheck = resources.activity().getCancellation()::throwIfCancelled;
         machine.runDdl(
                 () -> position == Position.LAST_IN_QUERY
@@ -280,7 +289,7 @@ final class StatementExecutor {
     }
 
     private Statement createStatement(
-            Portal portal, int partIndex, StatementContext context, @Nullable UpdateCursor input) {
+            Portal portal, int partIndex, StatementContext context, @Nullable CopyInput input) {
         return new Statement(
                 catalog -> {
                     access.checkRole(portal.getPlan(), catalog);
@@ -288,7 +297,13 @@ final class StatementExecutor {
                 },
                 context,
                 input,
-                portal.getPlan().getAction() instanceof Action.Truncate);
+                portal.getPlan().getAction() instanceof Action.Truncate,
+                () -> computeDigest(portal, input));
+    }
+
+    private long computeDigest(Portal portal, @Nullable CopyInput input) {
+        return StatementDigests.computeDigest(
+                resources.activity().getLogin(), portal, input == null ? null : input.getDataHash());
     }
 
     private static @Nullable Long evaluateTimestamp(@Nullable Expression expression, StatementContext context) {

@@ -144,7 +144,8 @@ final class StatementPreparer {
                 values[index] =
                         ValueFormats.parseText(normalized.parameterTexts().get(index), types.get(index), getZone());
             }
-            return new PreparedStatement(planCache, text, planBytes, compiled, NO_OIDS, Row.of(values));
+            return new PreparedStatement(
+                    planCache, normalized.sourceText(), planBytes, compiled, NO_OIDS, Row.of(values));
         } catch (SqlException _) {
             // The original text either needs its literals, or gives the error with the right position.
             return null;

@@ -6,33 +6,51 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 
-/** One assignment of {@code tidemark.request_id}. It names the write transactions of the first pipeline that uses it. */
-public final class RequestId {
-    private static final long UNUSED = -1;
-
+/**
+ * One assignment of {@code tidemark.request_id}. It names the write transactions of one pipeline, and the transaction block
+ * that the pipeline leaves open. For the session's thread only.
+ */
+final class RequestId {
     private final String text;
-    private long usedInPipeline = UNUSED;
+    private final boolean local;
     private int transactionCount;
+    private boolean precedesStatement;
+    private boolean precedesWrite;
+    private boolean rolledBack;
 
-    RequestId(String text) {
+    /** A {@code local} id ends with its pipeline or block even if that writes nothing, so no pool can pass it on. */
+    RequestId(String text, boolean local) {
         if (Utf8.encodedLength(text) > Limits.MAX_REQUEST_ID_BYTES) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "tidemark.request_id exceeds " + Limits.MAX_REQUEST_ID_BYTES + " bytes");
         }
-        this.text = text;
+        this.text = TransactionId.Request.parse(text).text();
+        this.local = local;
     }
 
     String getText() {
         return text;
     }
 
-    boolean isAvailable(long pipelineNumber) {
-        return usedInPipeline == UNUSED || usedInPipeline == pipelineNumber;
+    void beginStatement(boolean isWrite) {
+        precedesStatement = true;
+        precedesWrite |= isWrite;
     }
 
-    void markUsed(long pipelineNumber) {
-        usedInPipeline = pipelineNumber;
+    /** A batch can fail before any of its writes is even parsed, and its id must not name the next, unrelated write. */
+    void markRolledBack() {
+        rolledBack = true;
+    }
+
+    /** Returns whether the id is local and the pipeline has had nothing for it to name. */
+    boolean isLocalAndUnused() {
+        return local && !precedesStatement && transactionCount == 0;
+    }
+
+    /** Returns whether the id outlasts the pipeline that is ending. */
+    boolean outlastsPipeline(boolean inTransactionBlock) {
+        return !rolledBack && (inTransactionBlock || (!local && !precedesWrite && transactionCount == 0));
     }
 
     /** Returns what {@link #allocateId} will return next. */
@@ -41,8 +59,7 @@ public final class RequestId {
     }
 
     /** Returns {@code text}, then {@code text/2}, {@code text/3} and so on. */
-    TransactionId.Request allocateId(long pipelineNumber) {
-        markUsed(pipelineNumber);
+    TransactionId.Request allocateId() {
         return TransactionId.Request.createNumbered(text, ++transactionCount);
     }
 }

@@ -2,34 +2,33 @@ package dev.tidemark.gateway.settings;
 
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one session, as they change with its transactions. For the session's thread only. */
 public final class SessionSettings {
-    private final Layer defaults;
-    private Layer committed;
-    private Layer session;
-    private Layer current;
+    private final SettingValues defaults;
+    private SettingValues committed;
+    private SettingValues session;
+    private SettingValues current;
     private @Nullable SettingValues reported;
-    private long pipelineNumber;
+    private @Nullable RequestId requestId;
     private long commitTimestamp;
     private long readTimestamp;
     private boolean commitTimestampChanged;
     private boolean readTimestampChanged;
 
-    private record Layer(SettingValues values, @Nullable RequestId requestId) {}
-
     /** The settings at a savepoint. */
     public static final class Snapshot {
-        private final Layer session;
-        private final Layer current;
+        private final SettingValues session;
+        private final SettingValues current;
 
-        private Snapshot(Layer session, Layer current) {
+        private Snapshot(SettingValues session, SettingValues current) {
             this.session = session;
             this.current = current;
         }
@@ -37,36 +36,34 @@ public final class SessionSettings {
 
     /** {@code defaultValues} are canonical values by lower-case name, which RESET restores. */
     public SessionSettings(Map<String, String> defaultValues) {
-        this.defaults = new Layer(SettingValues.of(defaultValues), null);
+        this.defaults = SettingValues.of(defaultValues);
         this.committed = defaults;
         this.session = defaults;
         this.current = defaults;
     }
 
     public SettingValues getValues() {
-        return current.values();
+        return current;
     }
 
     /** Assigns a setting, or restores its default if {@code value} is null. A {@code local} value ends with the transaction. */
     public void setValue(String name, @Nullable String value, boolean local) {
         String key = name.toLowerCase(Locale.ROOT);
-        UnaryOperator<Layer> change;
         if (key.equals(Setting.REQUEST_ID.getKey())) {
-            RequestId requestId = value == null || value.isEmpty() ? null : new RequestId(value);
-            change = layer -> new Layer(layer.values(), requestId);
-        } else {
-            Setting.getParser(key);
-            String canonical = value == null ? defaults.values().assigned().get(key) : Setting.parseValue(key, value);
-            change = layer -> new Layer(layer.values().withValue(key, canonical), layer.requestId());
+            requestId = value == null || value.isEmpty() ? null : new RequestId(value, local);
+            return;
         }
-        Layer changed = change.apply(current);
+        Setting.getParser(key);
+        String canonical = value == null ? defaults.assigned().get(key) : Setting.parseValue(key, value);
+        SettingValues changed = current.withValue(key, canonical);
         if (!local && !key.equals(Setting.TRANSACTION_READ_ONLY.getKey())) {
-            session = hasLocalValues() ? change.apply(session) : changed;
+            session = hasLocalValues() ? session.withValue(key, canonical) : changed;
         }
         current = changed;
     }
 
     public void resetAll() {
+        requestId = null;
         session = defaults;
         current = defaults;
     }
@@ -83,10 +80,7 @@ public final class SessionSettings {
     /** Returns all current values. Later assignments do not change the result. */
     public Map<String, String> captureValues() {
         return new CapturedSettings(
-                getValues(),
-                findRequestId() instanceof RequestId requestId ? requestId.getText() : "",
-                commitTimestamp,
-                readTimestamp);
+                getValues(), requestId == null ? "" : requestId.getText(), commitTimestamp, readTimestamp);
     }
 
     /** Returns the name and value of every setting. */
@@ -106,6 +100,9 @@ public final class SessionSettings {
     }
 
     public void rollBack() {
+        if (requestId != null) {
+            requestId.markRolledBack();
+        }
         session = committed;
         current = committed;
     }
@@ -121,27 +118,29 @@ public final class SessionSettings {
 
     /** Returns the client's name for the next write transaction, or null if it gave none. */
     public TransactionId.@Nullable Request allocateRequestId() {
-        RequestId requestId = findRequestId();
-        return requestId == null ? null : requestId.allocateId(pipelineNumber);
+        return requestId == null ? null : requestId.allocateId();
     }
 
     /** Returns what {@link #allocateRequestId} would return. */
     public TransactionId.@Nullable Request peekRequestId() {
-        RequestId requestId = findRequestId();
         return requestId == null ? null : requestId.peekId();
     }
 
-    /** Makes the request id end with this pipeline, so that the id of a failed write cannot name an unrelated one. */
-    public void markRequestIdUsed() {
-        RequestId requestId = findRequestId();
+    public void beginStatement(boolean isWrite) {
         if (requestId != null) {
-            requestId.markUsed(pipelineNumber);
+            requestId.beginStatement(isWrite);
         }
     }
 
-    private @Nullable RequestId findRequestId() {
-        RequestId requestId = current.requestId();
-        return requestId != null && requestId.isAvailable(pipelineNumber) ? requestId : null;
+    /** Fails a pipeline outside a block that ends by setting a local request id, because the client's next write would lack it. */
+    public void checkLocalRequestIdUsed() {
+        if (requestId != null && requestId.isLocalAndUnused()) {
+            throw SqlError.of(
+                            SqlState.NO_ACTIVE_SQL_TRANSACTION,
+                            "a local tidemark.request_id ends with its pipeline, and no statement follows it there")
+                    .withHint("Set it after BEGIN, or send it in the same pipeline as the writes.")
+                    .toException();
+        }
     }
 
     public long getCommitTimestamp() {
@@ -159,8 +158,10 @@ public final class SessionSettings {
     }
 
     /** Expires a used request id, and passes {@code reporter} the name and value of each ParameterStatus that is due. */
-    public void endPipeline(BiConsumer<String, String> reporter) {
-        pipelineNumber++;
+    public void endPipeline(boolean inTransactionBlock, BiConsumer<String, String> reporter) {
+        if (requestId != null && !requestId.outlastsPipeline(inTransactionBlock)) {
+            requestId = null;
+        }
         SettingValues values = getValues();
         if (values != reported) {
             for (Setting setting : Setting.REPORTED) {

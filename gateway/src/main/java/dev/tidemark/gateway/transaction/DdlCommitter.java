@@ -1,8 +1,11 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.gateway.coordinator.CommitReport;
+import dev.tidemark.gateway.coordinator.OutcomeReplay;
+import dev.tidemark.gateway.coordinator.OutcomeStore;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.monitor.SessionActivity;
@@ -15,12 +18,30 @@ public final class DdlCommitter {
     private final SessionResources resources;
     private final StatementRunner runner;
     private final int statementNumber;
-    private TransactionId.@Nullable Request requestId;
+    private final TransactionId.@Nullable Request requestId;
 
     DdlCommitter(SessionResources resources, StatementRunner runner, int statementNumber) {
         this.resources = resources;
         this.runner = runner;
         this.statementNumber = statementNumber;
+        requestId = resources.settings().allocateRequestId();
+    }
+
+    /** Returns whether the statement needs an outcome even if it changes nothing, because a resubmission might. */
+    public boolean hasRequestId() {
+        return requestId != null;
+    }
+
+    /** Returns the row count of the statement with {@code digest} if it has committed under the request id, or else null. */
+    public @Nullable Long replayIfCommitted(long digest, Cancellation cancellation) {
+        OutcomeStore outcomes = resources.coordinator().getOutcomes();
+        Outcome outcome = requestId == null ? null : outcomes.findCommitted(requestId, cancellation);
+        if (outcome == null) {
+            return null;
+        }
+        long rowCount = new OutcomeReplay(outcome, outcomes.getHorizon()).replayDefinition(digest);
+        recordCommit(outcome.timestamp());
+        return rowCount;
     }
 
     /**
@@ -30,10 +51,14 @@ public final class DdlCommitter {
      * @return the row count of the writes, or null if another change took the catalog's version first
      */
     public @Nullable Long commitCatalog(
-            Catalog catalog, List<Statement> writes, boolean completesStatement, Cancellation cancellation) {
+            Catalog catalog,
+            List<Statement> writes,
+            long digest,
+            boolean completesStatement,
+            Cancellation cancellation) {
         resources.activity().setPhase(SessionActivity.Phase.COMMITTING, null);
-        CommitReport report =
-                resources.coordinator().changeCatalog(catalog, writes, allocateId(completesStatement), cancellation);
+        TransactionId id = completesStatement && requestId != null ? requestId : runner.allocateSessionTransactionId();
+        CommitReport report = resources.coordinator().changeCatalog(catalog, writes, id, digest, cancellation);
         if (report == null) {
             return null;
         }
@@ -42,20 +67,13 @@ public final class DdlCommitter {
             throw report.error().toException();
         }
         if (completesStatement) {
-            runner.recordCommit(statementNumber, report.timestamps().getLast());
-            runner.sendCommitNotice(report.timestamps().getLast());
+            recordCommit(report.timestamps().getLast());
         }
         return report.results().stream().mapToLong(StatementResult::rowCount).sum();
     }
 
-    private TransactionId allocateId(boolean completesStatement) {
-        if (!completesStatement) {
-            return runner.allocateSessionTransactionId();
-        }
-        TransactionId id = requestId != null ? requestId : runner.allocateTransactionId();
-        if (id instanceof TransactionId.Request request) {
-            requestId = request;
-        }
-        return id;
+    private void recordCommit(long timestamp) {
+        runner.recordCommit(statementNumber, timestamp);
+        runner.sendCommitNotice(timestamp);
     }
 }

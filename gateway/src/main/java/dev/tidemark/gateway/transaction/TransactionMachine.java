@@ -53,9 +53,6 @@ public final class TransactionMachine {
     /** Whether the open transaction has entered atomic mode. It stays in it, whatever it sets later. */
     private boolean atomic;
 
-    /** Whether the open transaction has attempted a write, which uses up the request id even if it fails. */
-    private boolean writeAttempted;
-
     private enum State {
         SPLIT('I'),
         ATOMIC('I'),
@@ -95,9 +92,9 @@ public final class TransactionMachine {
             state = State.ATOMIC;
         }
         history.addStatement();
-        writeAttempted |= kind == StatementKind.BLIND_WRITE
+        settings.beginStatement(kind == StatementKind.BLIND_WRITE
                 || kind == StatementKind.READ_DEPENDENT_WRITE
-                || kind == StatementKind.DDL;
+                || kind == StatementKind.DDL);
     }
 
     /** Queues a write. {@code inputBytes} is the size of its parameters or data. */
@@ -159,7 +156,6 @@ public final class TransactionMachine {
     public void commitReadDependentWrites() {
         if (state == State.SPLIT && queue.getReadDependentPrefixLength() > 0) {
             runner.commitPrefix(queue.getReadDependentPrefixLength(), true, Ending.IMPLICIT_COMMIT);
-            writeAttempted = queue.hasWrites();
         }
     }
 
@@ -218,10 +214,9 @@ public final class TransactionMachine {
         runner.closeTransaction();
         state = State.SPLIT;
         atomic = false;
-        writeAttempted = true;
         history.endTransaction(history.getStatementCount() - 1);
         ddl.accept(new DdlCommitter(resources, runner, history.getStatementCount()));
-        settings.markRequestIdUsed();
+
         settings.commit();
         resetTransaction();
     }
@@ -346,9 +341,7 @@ public final class TransactionMachine {
     }
 
     private void rollBackTransaction() {
-        if (writeAttempted) {
-            settings.markRequestIdUsed();
-        }
+
         settings.rollBack();
         resetTransaction();
     }
@@ -357,7 +350,6 @@ public final class TransactionMachine {
         runner.closeTransaction();
         savepoints.clear();
         history.endTransaction(history.getStatementCount());
-        writeAttempted = false;
         atomic = false;
         state = State.SPLIT;
     }

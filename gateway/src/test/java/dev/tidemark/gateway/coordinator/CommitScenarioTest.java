@@ -86,15 +86,16 @@ class CommitScenarioTest {
     @ValueSource(
             strings = {
                 "INSERT INTO holds VALUES (2, 3)",
+                "INSERT INTO holds VALUES (2, 3) RETURNING id",
                 "INSERT INTO holds VALUES (2, 3) RETURNING id, account_id",
                 "INSERT INTO holds VALUES (2, 3) RETURNING date '2027-01-01'",
                 "INSERT INTO missing VALUES (2, 3) RETURNING id"
             })
-    void resubmissionWithOtherResultColumnsIsRefused(String sql) {
+    void resubmissionWithAnotherStatementIsRefused(String sql) {
         runToCompletion(() -> {
             CommitReport first = client.executeWrite("INSERT INTO holds VALUES (1, 2) RETURNING id", REQUEST_ID);
             CommitReport second = client.executeWrite(sql, REQUEST_ID);
-            assertThat(second.error().state()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+            assertThat(second.error().state()).isEqualTo(SqlState.REQUEST_COMMITTED_WITH_OTHER_STATEMENTS);
             assertThat(second.error().message())
                     .contains("already committed at timestamp "
                             + first.timestamps().getFirst());

@@ -22,6 +22,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -169,7 +170,11 @@ class CommitSimulationTest {
                         .containsExactlyInAnyOrderElementsOf(expectedRows.get(table.name()));
             }
         }
-        assertThat(store.listRows(SystemTables.OUTCOMES.id(), store.getLastTimestamp()).stream()
+        assertThat(Stream.of(SystemTables.PERMANENT_OUTCOMES, SystemTables.EXPIRING_OUTCOMES)
+                        .flatMap(table -> store.listRows(table.id(), store.getLastTimestamp()).stream()
+                                .filter(row -> OutcomeRow.getFirstId(row)
+                                        .getOutcomeTable()
+                                        .equals(table)))
                         .flatMap(row -> OutcomeRow.decode(row).stream())
                         .filter(Outcome::committed))
                 .as("committed outcomes")

@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
@@ -107,7 +108,7 @@ final class RequestRecorder implements Transport, LeaderCaller {
     public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
         if (!(request instanceof SequencerRequest submission)) {
             return CompletableFuture.completedFuture((R) new SequencerProtocol.StateResponse(
-                    getLaggingTimestamp(), initialState.catalog(), initialState.topology(), 0));
+                    getLaggingTimestamp(), initialState.catalog(), initialState.topology(), OutcomeHorizon.INITIAL));
         }
         requestsByMillisecond
                 .getLast()

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.sql.catalog.Catalog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,7 +53,8 @@ class SettlingWindowTest {
 
     private long chooseTimestamp(long sessionTimestamp, long slowReadMicros) {
         nowMicros += STEP_MICROS;
-        ClusterView latest = new ClusterView(nowMicros, Catalog.INITIAL, Topology.UNINITIALIZED, 0);
+        ClusterView latest =
+                new ClusterView(nowMicros, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL);
         return window.chooseView(latest, sessionTimestamp, slowReadMicros * 1000, nowMicros * 1000)
                 .timestamp();
     }

@@ -6,6 +6,7 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -73,7 +75,11 @@ final class SimulatedClient {
                 Catalog newCatalog = step.apply(coordinator.refreshCatalog(new Cancellation()), StatementContext.EMPTY)
                         .catalog();
                 report = coordinator.changeCatalog(
-                        newCatalog, List.of(), new TransactionId.Session(name, ++transactionCount), new Cancellation());
+                        newCatalog,
+                        List.of(),
+                        new TransactionId.Session(name, ++transactionCount),
+                        0,
+                        new Cancellation());
             }
             history.recordCommit(report.timestamps().getFirst(), List.of(), List.of());
         }
@@ -343,9 +349,13 @@ final class SimulatedClient {
     private Long findCommitTimestamp(TransactionId id) {
         Stream<Outcome> outcomes = switch (id) {
             case TransactionId.Request request ->
-                Stream.of(coordinator.lookUpOutcome(request.text(), new Cancellation()));
+                coordinator.getOutcomes().lookUpPipeline(request, new Cancellation()).committed().stream();
             case TransactionId.Session session ->
-                coordinator.listSessionOutcomes(session.sessionId(), true, new Cancellation()).stream();
+                coordinator
+                        .getOutcomes()
+                        .lookUpSession(session.sessionId(), true, new Cancellation())
+                        .committed()
+                        .stream();
         };
         sessionNumber++;
         return outcomes.filter(outcome -> outcome.id().equals(id) && outcome.committed())
@@ -358,7 +368,7 @@ final class SimulatedClient {
         transactionCount++;
         return isRequestId
                 ? new TransactionId.Request(name + "-" + transactionCount)
-                : new TransactionId.Session(name + "/" + sessionNumber, transactionCount);
+                : new TransactionId.Session(SessionIds.createId(name + "/" + sessionNumber, 1), transactionCount);
     }
 
     private Statement createStatement(String sql) {
@@ -380,7 +390,9 @@ final class SimulatedClient {
                             catalog);
                 }),
                 context,
-                null);
+                null,
+                false,
+                () -> Objects.hash(operation.sql(), operation.parameters()));
     }
 
     /** Returns the rows of {@code result}, or a row that no replay yields if they disagree with its row count. */

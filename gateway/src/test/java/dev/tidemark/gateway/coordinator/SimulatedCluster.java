@@ -121,7 +121,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             case SequencerRequest submission -> submit(submission);
             case SequencerProtocol.StateRequest _ ->
                 CompletableFuture.completedFuture(new SequencerProtocol.StateResponse(
-                        state.lastTimestamp(), state.catalog(), state.topology(), 0));
+                        state.lastTimestamp(), state.catalog(), state.topology(), state.getOutcomeHorizon()));
             default -> throw new AssertionError(message);
         });
     }

@@ -117,7 +117,7 @@ final class Restoration {
     }
 
     private void changeCatalog(Catalog catalog) {
-        CommitReport report = coordinator.changeCatalog(catalog, List.of(), createTransactionId(), cancellation);
+        CommitReport report = coordinator.changeCatalog(catalog, List.of(), createTransactionId(), 0, cancellation);
         if (report == null) {
             throw new OperatorException("a client changed the catalog during the restore; restore into a new cluster");
         }

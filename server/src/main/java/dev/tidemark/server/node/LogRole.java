@@ -1,10 +1,10 @@
 package dev.tidemark.server.node;
 
-import com.google.common.base.Ticker;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.control.ClusterController;
 import dev.tidemark.commit.control.ControlledLog;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.commit.sequencer.SequencerService;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.log.LogOptions;
@@ -48,7 +48,7 @@ final class LogRole implements ControlledLog, AutoCloseable {
             }
         });
         sequencer.start(log);
-        new ClusterController(config.control(), this, Ticker.systemTicker()).start(transport, controllerThread);
+        new ClusterController(config.control(), this, SequencerClock.SYSTEM).start(transport, controllerThread);
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * All definitions at one point of the log.
@@ -26,17 +27,21 @@ public record Catalog(
             0,
             SystemTables.FIRST_USER_ID,
             Map.of(
-                    SystemTables.OUTCOMES.id(),
-                    SystemTables.OUTCOMES,
+                    SystemTables.PERMANENT_OUTCOMES.id(),
+                    SystemTables.PERMANENT_OUTCOMES,
                     SystemTables.VIEW_PROGRESS.id(),
                     SystemTables.VIEW_PROGRESS),
             Map.of(),
             Map.of(),
             Map.of());
 
-    /** A catalog that was stored before names were tracked has no {@code retiredNames}. */
+    /** A catalog that was stored before names were tracked has no {@code retiredNames}, and one up to 0.2.0 lacks a system table. */
     public Catalog {
         retiredNames = Objects.requireNonNullElse(retiredNames, Map.of());
+        if (!tables.containsKey(SystemTables.EXPIRING_OUTCOMES.id())) {
+            tables = new TreeMap<>(tables);
+            tables.put(SystemTables.EXPIRING_OUTCOMES.id(), SystemTables.EXPIRING_OUTCOMES);
+        }
     }
 
     public Catalog(
@@ -51,6 +56,10 @@ public record Catalog(
 
     public Catalog withRetiredNames(Map<RetiredNames.Name, Long> names) {
         return new Catalog(version, nextId, tables, views, users, settings, names);
+    }
+
+    public Catalog withNextVersion() {
+        return new Catalog(version + 1, nextId, tables, views, users, settings, retiredNames);
     }
 
     public TableDefinition getTable(int tableId) {

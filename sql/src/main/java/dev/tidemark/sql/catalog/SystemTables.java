@@ -8,19 +8,14 @@ public final class SystemTables {
     /** Ids below this value are reserved. */
     public static final int FIRST_USER_ID = 16384;
 
-    /** The column of {@link #OUTCOMES} that holds the timestamp by which a row expires. */
+    /** The column of an outcome table that holds the timestamp by which a row expires. */
     public static final int OUTCOME_TIMESTAMP_COLUMN = 2;
 
-    /** One row per fenced transaction, and per sequence of transactions that committed together. */
-    public static final TableDefinition OUTCOMES = defineTable(
-            1,
-            "$outcomes",
-            TableKind.OUTCOMES,
-            List.of(0, 1),
-            ColumnDefinition.of("name", SqlType.TEXT),
-            ColumnDefinition.of("sequence", SqlType.INT8),
-            ColumnDefinition.of("timestamp", SqlType.INT8),
-            ColumnDefinition.of("results", SqlType.BYTEA));
+    /** The outcomes of permanent request ids, without result rows. Releases up to 0.2.0 wrote all outcomes here. */
+    public static final TableDefinition PERMANENT_OUTCOMES = defineOutcomeTable(1, "$outcomes");
+
+    /** The outcomes of timed request ids and of sessions, and the result rows of {@link #PERMANENT_OUTCOMES}. */
+    public static final TableDefinition EXPIRING_OUTCOMES = defineOutcomeTable(3, "$expiring_outcomes");
 
     /** For each {@link TableKind#ACCUMULATION} table, the timestamp of the inputs that its rows reflect. */
     public static final TableDefinition VIEW_PROGRESS = defineTable(
@@ -32,6 +27,19 @@ public final class SystemTables {
             ColumnDefinition.of("timestamp", SqlType.INT8));
 
     private SystemTables() {}
+
+    /** Such a table has one row per fenced transaction, and per sequence of transactions that committed together. */
+    private static TableDefinition defineOutcomeTable(int id, String name) {
+        return defineTable(
+                id,
+                name,
+                TableKind.OUTCOMES,
+                List.of(0, 1),
+                ColumnDefinition.of("name", SqlType.TEXT),
+                ColumnDefinition.of("sequence", SqlType.INT8),
+                ColumnDefinition.of("timestamp", SqlType.INT8),
+                ColumnDefinition.of("results", SqlType.BYTEA));
+    }
 
     private static TableDefinition defineTable(
             int id, String name, TableKind kind, List<Integer> primaryKey, ColumnDefinition... columns) {

@@ -28,10 +28,12 @@ public final class LiteralNormalizer {
     /**
      * A statement whose literals became parameters. If it fails to parse or plan, the caller must use the original text.
      *
+     * @param sourceText the original statement, as in {@code ParsedStatement}
      * @param parameterTypes the declared types; that of a string literal is unknown, and planning infers it
      * @param parameterTexts the values, in the text format of the inferred types
      */
-    public record Normalized(String text, List<SqlType> parameterTypes, List<String> parameterTexts) {}
+    public record Normalized(
+            String sourceText, String text, List<SqlType> parameterTypes, List<String> parameterTexts) {}
 
     /** Returns null unless {@code text} is one SELECT, INSERT, UPDATE or DELETE with replaceable literals and no parameters. */
     public static @Nullable Normalized normalize(String text) {
@@ -84,7 +86,8 @@ public final class LiteralNormalizer {
             }
             text.append(' ');
         }
-        return new Normalized(text.toString(), types, values);
+        return new Normalized(
+                Tokens.getSourceText(tokens.getFirst(), tokens.getLast()), text.toString(), types, values);
     }
 
     /** Returns the indexes of the tokens to replace. */

@@ -15,6 +15,7 @@ class LiteralNormalizerTest {
         assertThat(LiteralNormalizer.normalize(
                         "UPDATE t SET a = a - 1.50, b = 'it''s' WHERE c IN (1_000, 3000000000);"))
                 .isEqualTo(new LiteralNormalizer.Normalized(
+                        "UPDATE t SET a = a - 1.50, b = 'it''s' WHERE c IN (1_000, 3000000000)",
                         "UPDATE t SET a = a - $1 , b = $2 WHERE c IN ( $3 , $4 ) ",
                         List.of(SqlType.NUMERIC, SqlType.UNKNOWN, SqlType.INT4, SqlType.INT8),
                         List.of("1.50", "it's", "1000", "3000000000")));

@@ -225,13 +225,13 @@ class TransactionRulesTest extends ProtocolFixture {
 
         client.runQuery("BEGIN; SET tidemark.request_id = 'differs'");
         client.runQuery(formatInsert(1));
-        assertThat(client.runQuery("COMMIT")).isEqualTo("E(55000) Z(I)");
+        assertThat(client.runQuery("COMMIT")).isEqualTo("E(TM002) Z(I)");
 
         client.runQuery("BEGIN; SET tidemark.request_id = 'differs'");
         client.runQuery(formatInsert(1));
-        client.runQuery(formatInsert(3));
+        client.runQuery(formatInsert(2));
         client.runQuery("SET tidemark.request_id = 'renamed'");
-        assertThat(client.runQuery("COMMIT")).isEqualTo("E(23505) Z(I)");
+        assertThat(client.runQuery("COMMIT")).isEqualTo("E(25001) Z(I)");
         assertThat(readTable()).isEqualTo("0=0 1=0 2=0");
     }
 

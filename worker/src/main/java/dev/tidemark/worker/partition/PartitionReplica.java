@@ -4,6 +4,7 @@ import com.google.common.base.Verify;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.FileSync;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.worker.store.CorruptDataException;
@@ -223,7 +224,10 @@ public final class PartitionReplica implements AutoCloseable {
             case ControlRecord.RetentionAdvanced retention ->
                 horizon = new Horizon(
                         Math.max(horizon.since(), retention.since()),
-                        Math.max(horizon.expiryTimestamp(), retention.outcomesSince()));
+                        Math.max(horizon.purgeTimestamp(), retention.purgeTimestamp()),
+                        Math.max(
+                                horizon.rowExpiryTimestamp(),
+                                OutcomeHorizon.computeRowExpiry(retention.expiryTimestamp())));
             case ControlRecord.StageCommitted committed -> {
                 if (stages.commitStage(committed.stageId(), timestamp)) {
                     checkpointer.recordCommittedStage();

@@ -25,11 +25,8 @@ final class CompactionPolicy {
 
     /** Returns the oldest layers that can be removed without being read. */
     static List<Layer> selectExpiredLayers(List<Layer> stored, KeyspaceOptions options, Horizon horizon) {
-        long oldestNeededTimestamp = switch (options.retention()) {
-            case VISIBLE_VERSIONS -> 0;
-            case UNTIL_EXPIRY -> horizon.expiryTimestamp();
-            case TIME_ORDERED -> horizon.since() + 1;
-        };
+        long oldestNeededTimestamp =
+                options.isTimeOrdered() ? horizon.since() + 1 : horizon.getDiscardTimestamp(options.retention());
 
         int start = stored.size();
         while (start > 0 && stored.get(start - 1).getMaxTimestamp() < oldestNeededTimestamp) {
@@ -45,8 +42,10 @@ final class CompactionPolicy {
         if (stored.isEmpty() || options.isTimeOrdered()) {
             return selectSmallLayers(stored);
         }
-        boolean expires = options.retention() == KeyspaceOptions.Retention.UNTIL_EXPIRY;
-        if (endsWithOldest && expires && isMostlyExpired(stored.getLast(), horizon)) {
+        boolean expires = options.retention() != KeyspaceOptions.Retention.VISIBLE_VERSIONS;
+        if (endsWithOldest
+                && expires
+                && isMostlyExpired(stored.getLast(), horizon.getDiscardTimestamp(options.retention()))) {
             return List.of(stored.getLast());
         }
         if (endsWithOldest && !expires && hasExcessGarbage(stored, horizon)) {
@@ -129,8 +128,7 @@ final class CompactionPolicy {
         return discardableCount > 0 && discardableCount * GARBAGE_RATIO >= entryCount;
     }
 
-    private static boolean isMostlyExpired(Layer layer, Horizon horizon) {
-        long expiry = horizon.expiryTimestamp();
+    private static boolean isMostlyExpired(Layer layer, long expiry) {
         return expiry - layer.getMinTimestamp() > layer.getMaxTimestamp() - expiry && expiry > layer.getMinTimestamp();
     }
 }

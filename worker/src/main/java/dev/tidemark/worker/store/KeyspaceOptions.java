@@ -12,6 +12,8 @@ public record KeyspaceOptions(ValueKind kind, boolean servesLookUps, Retention r
         VISIBLE_VERSIONS,
         /** Those, and all that were written before the expiry timestamp. */
         UNTIL_EXPIRY,
+        /** Those, and all that were written before the purge timestamp. */
+        UNTIL_PURGE,
         /** Whole layers that end at or before {@code since}. Each key starts with its timestamp, and has one version. */
         TIME_ORDERED
     }

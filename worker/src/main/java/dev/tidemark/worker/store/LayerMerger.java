@@ -24,8 +24,7 @@ final class LayerMerger {
         this.options = options;
         this.since = horizon.since();
         this.erasesOldTimestamps = options.retention() == KeyspaceOptions.Retention.VISIBLE_VERSIONS;
-        this.expiryTimestamp =
-                options.retention() == KeyspaceOptions.Retention.UNTIL_EXPIRY ? horizon.expiryTimestamp() : 0;
+        this.expiryTimestamp = horizon.getDiscardTimestamp(options.retention());
     }
 
     /** Merges {@code inputs}, newest first. Tombstones can be discarded only if no older layer exists. */

@@ -9,6 +9,7 @@ import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.worker.store.Coverage;
@@ -94,7 +95,9 @@ public final class StoredTable implements DeltaTarget {
             Coverage coverage = derived.getKeyspace().getCoverage();
             since = coverage.isAbandoned() ? since : Math.min(since, coverage.getFirstMissingTimestamp() - 1);
         }
-        return since == horizon.since() ? horizon : new Horizon(since, horizon.expiryTimestamp());
+        return since == horizon.since()
+                ? horizon
+                : new Horizon(since, horizon.purgeTimestamp(), horizon.rowExpiryTimestamp());
     }
 
     /** Returns the rows and the derived keyspaces. */
@@ -256,7 +259,13 @@ public final class StoredTable implements DeltaTarget {
         return switch (definition.kind()) {
             case ACCUMULATION ->
                 LocalAggregate.createOptions(definition.primaryKey().size());
-            case OUTCOMES -> new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.UNTIL_EXPIRY);
+            case OUTCOMES ->
+                new KeyspaceOptions(
+                        ValueKind.REPLACING,
+                        true,
+                        definition.id() == SystemTables.PERMANENT_OUTCOMES.id()
+                                ? KeyspaceOptions.Retention.UNTIL_PURGE
+                                : KeyspaceOptions.Retention.UNTIL_EXPIRY);
             case VIEW_FRAGMENT ->
                 throw new IllegalArgumentException("view fragment " + definition.name() + " is not stored");
             case BASE, UNIQUE_KEYS, SYSTEM ->

@@ -98,7 +98,7 @@ final class RandomHistory {
             changeCatalog();
         } else {
             since += random.nextLong(log.getLastTimestamp() - since + 1);
-            log.appendEntry(new ControlRecord.RetentionAdvanced(since, 0));
+            log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(since));
         }
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -145,7 +146,7 @@ class ReplicaBehaviorTest {
     @Test
     void readBelowSinceIsRefused() {
         long since = applyEntry();
-        applyEntry(new ControlRecord.RetentionAdvanced(since, 0));
+        applyEntry(ControlRecord.RetentionAdvanced.ofHistory(since));
         assertThatThrownBy(() -> readFirstPage(ReadSpec.of(ITEMS_ID, KeyCondition.ALL), since - 1))
                 .isInstanceOfSatisfying(
                         ReadRefusal.class,
@@ -194,7 +195,7 @@ class ReplicaBehaviorTest {
         Keyspace rows = replica.getReplica().resolveTable(ITEMS_ID).getKeyspace();
         assertThat(rows.planCompaction(Horizon.INITIAL)).isNull();
 
-        rows.planCompaction(new Horizon(timestamp, 0)).run(_ -> {});
+        rows.planCompaction(new Horizon(timestamp, 0, 0)).run(_ -> {});
 
         assertThat(rows.getLayers().stream().mapToLong(Layer::getEntryCount).sum())
                 .isEqualTo(ROW_COUNT);
@@ -213,22 +214,31 @@ class ReplicaBehaviorTest {
     }
 
     @Test
-    void deletedRowsAndExpiredOutcomesFreeTheirFiles() throws IOException {
+    void deletedRowsAndExpiredOrPurgedOutcomesFreeTheirFiles() throws IOException {
         Row outcome = Row.of("request", 0L, log.getNextTimestamp(), Bytes.EMPTY);
-        log.addChanges(
-                SystemTables.OUTCOMES.id(),
-                List.of(new RowChange(SystemTables.OUTCOMES.encodePrimaryKey(outcome), null, outcome)));
+        for (TableDefinition table : List.of(SystemTables.PERMANENT_OUTCOMES, SystemTables.EXPIRING_OUTCOMES)) {
+            log.addChanges(table.id(), List.of(new RowChange(table.encodePrimaryKey(outcome), null, outcome)));
+        }
         log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, ROW_COUNT, -1));
         long timestamp = applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
-        applyEntry(new ControlRecord.RetentionAdvanced(timestamp, timestamp));
+        long expiryTimestamp = outcome.getLong(2) + OutcomeHorizon.MAX_ID_LEAD_MICROS;
+        applyEntry(new ControlRecord.RetentionAdvanced(timestamp, 0, expiryTimestamp, 0));
         replica.getReplica().writeCheckpoint();
-        replica.getReplica().runMaintenance();
-        assertThat(readFirstPage(ReadSpec.of(SystemTables.OUTCOMES.id(), KeyCondition.ALL), null)
-                        .updates())
-                .hasSize(1);
+        assertThat(countRowsAfterMaintenance(SystemTables.EXPIRING_OUTCOMES)).isEqualTo(1);
 
-        applyEntry(new ControlRecord.RetentionAdvanced(timestamp, timestamp + 1));
+        applyEntry(new ControlRecord.RetentionAdvanced(timestamp, 0, expiryTimestamp + timestamp, 0));
+        assertThat(countRowsAfterMaintenance(SystemTables.EXPIRING_OUTCOMES)).isZero();
+        assertThat(countRowsAfterMaintenance(SystemTables.PERMANENT_OUTCOMES)).isEqualTo(1);
+
+        applyEntry(ControlRecord.RetentionAdvanced.ofPurge(timestamp + 1));
         waitUntilEmpty();
+    }
+
+    private int countRowsAfterMaintenance(TableDefinition table) throws IOException {
+        replica.getReplica().runMaintenance();
+        return readFirstPage(ReadSpec.of(table.id(), KeyCondition.ALL), null)
+                .updates()
+                .size();
     }
 
     @Test

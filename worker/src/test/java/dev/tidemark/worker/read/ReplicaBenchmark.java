@@ -182,6 +182,6 @@ public final class ReplicaBenchmark {
     }
 
     private void mergeLayers() throws IOException {
-        replica.applyAndMerge(log, new Horizon(log.getLastTimestamp(), 0));
+        replica.applyAndMerge(log, new Horizon(log.getLastTimestamp(), 0, 0));
     }
 }

@@ -47,7 +47,7 @@ class ReplicaGrowthTest {
             for (int round = 0; round < ROUND_COUNT; round++) {
                 timestamps.add(appendRound(round));
                 long since = round < RETAINED_ROUND_COUNT ? 0 : timestamps.get(round - RETAINED_ROUND_COUNT);
-                replica.applyAndMerge(log, new Horizon(since, since));
+                replica.applyAndMerge(log, new Horizon(since, 0, since));
                 usages.add(measureUsage(replica.getReplica()));
             }
         }
@@ -69,10 +69,10 @@ class ReplicaGrowthTest {
         long firstId = 2_000_000L + (long) round * ROWS_PER_ROUND;
         log.addChanges(ITEMS_ID, TestSchema.createInsertions(firstId, firstId + ROWS_PER_ROUND));
         log.addChanges(
-                SystemTables.OUTCOMES.id(),
+                SystemTables.EXPIRING_OUTCOMES.id(),
                 LongStream.range(firstId, firstId + ROWS_PER_ROUND)
                         .mapToObj(id -> Row.of("request", id, log.getNextTimestamp(), Bytes.EMPTY))
-                        .map(row -> new RowChange(SystemTables.OUTCOMES.encodePrimaryKey(row), null, row))
+                        .map(row -> new RowChange(SystemTables.EXPIRING_OUTCOMES.encodePrimaryKey(row), null, row))
                         .toList());
         long timestamp = log.appendEntry();
         if (round < RETAINED_ROUND_COUNT) {

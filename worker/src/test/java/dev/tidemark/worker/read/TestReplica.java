@@ -3,6 +3,7 @@ package dev.tidemark.worker.read;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -39,7 +40,11 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
 
     /** Applies {@code log} and {@code horizon}, runs the merges that are then due, and deletes their inputs. */
     void applyAndMerge(TestLog log, Horizon horizon) throws IOException {
-        log.appendEntry(new ControlRecord.RetentionAdvanced(horizon.since(), horizon.expiryTimestamp()));
+        log.appendEntry(new ControlRecord.RetentionAdvanced(
+                horizon.since(),
+                horizon.purgeTimestamp(),
+                horizon.rowExpiryTimestamp() + OutcomeHorizon.MAX_ID_LEAD_MICROS,
+                0));
         log.applyTo(replica);
         log.truncate(log.getLastTimestamp());
         replica.writeCheckpoint();

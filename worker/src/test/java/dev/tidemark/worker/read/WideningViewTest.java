@@ -142,7 +142,7 @@ class WideningViewTest {
         long timestamp = applyEntry();
         StoredTable table = replica.getReplica().resolveTable(ITEMS_ID);
         table.findDerivedKeyspace(VIEW_ID).getKeyspace().deferChanges(timestamp);
-        applyEntry(new ControlRecord.RetentionAdvanced(timestamp, 0));
+        applyEntry(ControlRecord.RetentionAdvanced.ofHistory(timestamp));
         replica.getReplica().writeCheckpoint();
         replica.getReplica().runMaintenance();
 

@@ -1,0 +1,62 @@
+package dev.tidemark.commit.outcome;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+
+/** The errors of a write whose request id cannot commit. Only that of a fence says that nothing was written under the id. */
+public final class OutcomeErrors {
+    private OutcomeErrors() {}
+
+    public static SqlError createFenced(TransactionId id) {
+        return createError(SqlState.REQUEST_FENCED, id, "was fenced by a look-up and can never commit")
+                .withHint("Send the transaction again under a new request id.");
+    }
+
+    /** Returns what {@code fenced} means for a client whose pipeline has earlier transactions. */
+    public static SqlError createRestFenced(SqlError fenced) {
+        return SqlError.of(SqlState.REST_OF_PIPELINE_FENCED, fenced.message())
+                .withHint(
+                        "tidemark.outcome() tells which transactions of the pipeline committed. Send the others under a new request id.");
+    }
+
+    public static SqlError createOtherStatements(Outcome outcome) {
+        return createError(
+                        SqlState.REQUEST_COMMITTED_WITH_OTHER_STATEMENTS,
+                        outcome.id(),
+                        "is already committed at timestamp " + outcome.timestamp()
+                                + " with other statements or parameter values, or by another user")
+                .withHint("Use a new request id for a new transaction.");
+    }
+
+    /** {@code reason} completes a sentence that starts with "but". */
+    public static SqlError createResultsUnavailable(Outcome outcome, String reason) {
+        return createError(
+                        SqlState.REQUEST_RESULTS_UNAVAILABLE,
+                        outcome.id(),
+                        "is already committed at timestamp " + outcome.timestamp() + " with " + outcome.getRowCount()
+                                + " rows, but " + reason)
+                .withHint("The transaction has taken effect. Do not send it again under a new request id.");
+    }
+
+    public static SqlError createTooOld(TransactionId id) {
+        return createError(
+                        SqlState.REQUEST_TOO_OLD,
+                        id,
+                        "is too old to tell whether this transaction has committed under it")
+                .withHint(
+                        "Check the data before you send it again under a new request id. If the id is new, check the client's clock.");
+    }
+
+    static SqlError createAheadOfCluster(TransactionId id, long timestamp) {
+        return createError(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        id,
+                        "has a time more than " + OutcomeHorizon.MAX_ID_LEAD_MICROS / 1_000_000
+                                + " s after the cluster's time, " + timestamp / 1_000)
+                .withHint("Check the clocks of the client and of the log leader.");
+    }
+
+    private static SqlError createError(SqlState state, TransactionId id, String predicate) {
+        return SqlError.of(state, "request id \"" + id.getKeyColumns().get(0) + "\" " + predicate);
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tidemark.commit.outcome;
+
+import dev.tidemark.core.SqlError;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bounds of what the cluster knows about outcomes. They are in the log, and never move backward.
+ *
+ * <p>The row of a timed id may be discarded only after {@code expiryTimestamp} has passed the id's time, so that the id is
+ * refused from then on. Workers expire rows by their commit timestamp alone. That suffices because they keep rows for
+ * {@link #MAX_ID_LEAD_MICROS} longer, and no id gets a row while it is further ahead than that.
+ *
+ * @param purgeTimestamp an administrator has discarded the permanent outcomes from before it
+ * @param expiryTimestamp the outcomes of timed ids and sessions, and all result rows, are retained from it
+ * @param restoreTimestamp when the cluster was restored from a backup, or 0
+ */
+public record OutcomeHorizon(long purgeTimestamp, long expiryTimestamp, long restoreTimestamp) {
+    public static final OutcomeHorizon INITIAL = new OutcomeHorizon(0, 0, 0);
+
+    /** How far the time of an id may be ahead of the timestamp of its outcome. */
+    public static final long MAX_ID_LEAD_MICROS = 60_000_000;
+
+    /** Returns the timestamp of the oldest row of {@code EXPIRING_OUTCOMES} that workers must keep. */
+    public static long computeRowExpiry(long expiryTimestamp) {
+        return Math.max(0, expiryTimestamp - MAX_ID_LEAD_MICROS);
+    }
+
+    /** Returns the time from which the absence of an outcome proves that a transaction with an id like {@code id} did not commit. */
+    public long getRetainedSince(TransactionId id) {
+        return id.isPermanent() ? purgeTimestamp : Math.max(expiryTimestamp, restoreTimestamp);
+    }
+
+    /** Returns whether {@code id} is a timed id that may have had an outcome which the cluster no longer has. */
+    public boolean isExpired(TransactionId.Request id) {
+        OptionalLong timeMicros = id.parseTimeMicros();
+        return timeMicros.isPresent() && timeMicros.getAsLong() < getRetainedSince(id);
+    }
+
+    /** Returns why {@code id}, which has no retained outcome, may not get one after {@code timestamp}, or null if it may. */
+    public @Nullable SqlError findRefusal(TransactionId.Request id, long timestamp) {
+        if (isExpired(id)) {
+            return OutcomeErrors.createTooOld(id);
+        }
+        return id.parseTimeMicros().orElse(0) > timestamp + MAX_ID_LEAD_MICROS
+                ? OutcomeErrors.createAheadOfCluster(id, timestamp)
+                : null;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tidemark.commit.outcome;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.codec.Codec;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What tells a resubmission from another transaction under the same request id. The gateway encodes it, and the sequencer
+ * copies it into the outcome. It holds no values.
+ *
+ * @param digests 8 bytes for each output of the outcome, or for a DDL statement as a whole
+ * @param interaction present if the client received results before the commit
+ */
+public record OutcomeSignature(Bytes digests, @Nullable Interaction interaction) {
+    private static final Codec<OutcomeSignature> CODEC = Codec.of(OutcomeSignature.class);
+
+    /** {@code submissionId} is a random number that tells this submission from a concurrent one. */
+    public record Interaction(long submissionId, List<UndoneWrite> undoneWrites) {}
+
+    /**
+     * A write that failed or was rolled back to a savepoint.
+     *
+     * @param index how many writes preceded it that had not been rolled back
+     * @param errorState present if it failed
+     */
+    public record UndoneWrite(
+            int index,
+            long digest,
+            long rowCount,
+            @Nullable SqlState errorState,
+            @Nullable String constraintName) {}
+
+    public static OutcomeSignature create(long[] digests, @Nullable Interaction interaction) {
+        ByteBuffer buffer = ByteBuffer.allocate(digests.length * Long.BYTES);
+        for (long digest : digests) {
+            buffer.putLong(digest);
+        }
+        return new OutcomeSignature(Bytes.wrap(buffer.array()), interaction);
+    }
+
+    /** Returns whether {@code digest} is at {@code index}. */
+    public boolean hasDigest(int index, long digest) {
+        return index < digests.getLength() / Long.BYTES
+                && ByteBuffer.wrap(digests.getArray()).getLong(index * Long.BYTES) == digest;
+    }
+
+    public Bytes encode() {
+        ByteWriter writer = new ByteWriter(digests.getLength() + Long.BYTES);
+        CODEC.write(writer, this);
+        return Bytes.wrap(writer.toByteArray());
+    }
+
+    static OutcomeSignature decode(byte[] encoded) {
+        return CODEC.decode(encoded);
+    }
+}

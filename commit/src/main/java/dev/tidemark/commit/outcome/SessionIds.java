@@ -1,0 +1,25 @@
+package dev.tidemark.commit.outcome;
+
+import com.google.common.primitives.Longs;
+import java.util.OptionalLong;
+
+/** The id of a client's session ends with the timestamp at which it started, which tells whether its outcomes can have expired. */
+public final class SessionIds {
+    private static final char SEPARATOR = '.';
+
+    private SessionIds() {}
+
+    /** {@code startTimestamp} must be that of a committed log entry. */
+    public static String createId(String uniqueName, long startTimestamp) {
+        return uniqueName + SEPARATOR + Long.toString(startTimestamp, Character.MAX_RADIX);
+    }
+
+    /** Returns nothing for the sessions of the system itself and of releases up to 0.2.0. */
+    public static OptionalLong parseStartTimestamp(String sessionId) {
+        int separatorIndex = sessionId.lastIndexOf(SEPARATOR);
+        Long timestamp = separatorIndex < 0
+                ? null
+                : Longs.tryParse(sessionId.substring(separatorIndex + 1), Character.MAX_RADIX);
+        return timestamp == null ? OptionalLong.empty() : OptionalLong.of(timestamp);
+    }
+}

@@ -1,0 +1,158 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeErrors;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.outcome.SessionIds;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.DataSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link OutcomeStore} of a gateway node. */
+final class ClusterOutcomeStore implements OutcomeStore {
+    private final Services services;
+
+    ClusterOutcomeStore(Services services) {
+        this.services = services;
+    }
+
+    /** A pipeline stops at its first transaction that does not commit, so one fence covers all later ones. */
+    @Override
+    public LookUp lookUpPipeline(TransactionId.Request id, Cancellation cancellation) {
+        RetryPolicy retries = new RetryPolicy(services.platform(), cancellation);
+        List<Outcome> committed = new ArrayList<>();
+        while (true) {
+            ClusterView view = services.views().refreshView(cancellation);
+            long retainedSince = view.outcomeHorizon().getRetainedSince(id);
+            if (readCommitted(id, committed, view, cancellation)) {
+                return new LookUp(committed, true, retainedSince);
+            }
+            SequencerRequest fence = new SequencerRequest.Fence(
+                    TransactionId.Request.createNumbered(id.text(), committed.size() + 1), view.timestamp());
+            switch (services.sequencer().sendOnce(fence, cancellation)) {
+                case SequencerResponse.Done _ -> {
+                    return new LookUp(committed, true, retainedSince);
+                }
+                case SequencerResponse.Refused(SqlError error)
+                when error.state() == SqlState.REQUEST_TOO_OLD -> {
+                    return lookUpExpired(id, cancellation);
+                }
+                case SequencerResponse.Refused(SqlError error) -> throw error.toException();
+                default -> retries.waitBeforeRetry("cannot record the outcome of request id \"" + id.text() + "\"");
+            }
+        }
+    }
+
+    /** The horizon has fenced the pipeline. Its outcomes are complete if the first was not discardable while they were read. */
+    private LookUp lookUpExpired(TransactionId.Request id, Cancellation cancellation) {
+        List<Outcome> committed = new ArrayList<>();
+        readCommitted(id, committed, services.views().refreshView(cancellation), cancellation);
+        OutcomeHorizon horizon = services.views().refreshView(cancellation).outcomeHorizon();
+        boolean isKnown = !committed.isEmpty() && committed.getFirst().timestamp() >= horizon.expiryTimestamp();
+        return new LookUp(isKnown ? committed : List.of(), isKnown, horizon.getRetainedSince(id));
+    }
+
+    /** Appends the further committed transactions of the pipeline {@code id}, and returns whether a fence follows them. */
+    private boolean readCommitted(
+            TransactionId.Request id, List<Outcome> committed, ClusterView view, Cancellation cancellation) {
+        while (true) {
+            // Most pipelines have one transaction, and doubling reads a long one in few round trips.
+            List<TransactionId> ids = IntStream.rangeClosed(committed.size() + 1, 2 * committed.size() + 2)
+                    .<TransactionId>mapToObj(number -> TransactionId.Request.createNumbered(id.text(), number))
+                    .toList();
+            Map<TransactionId, Outcome> outcomes =
+                    openReader(ids, view, cancellation).awaitOutcomesWithoutResults();
+            for (TransactionId next : ids) {
+                Outcome outcome = outcomes.get(next);
+                if (outcome == null || !outcome.committed()) {
+                    return outcome != null;
+                }
+                committed.add(outcome);
+            }
+        }
+    }
+
+    @Override
+    public LookUp lookUpSession(String sessionId, boolean fence, Cancellation cancellation) {
+        long startTimestamp = SessionIds.parseStartTimestamp(sessionId).orElse(0);
+        if (startTimestamp > services.views().refreshView(cancellation).timestamp()) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "\"" + sessionId + "\" is not the id of a session of this cluster");
+        }
+        if (fence) {
+            proposeRecord(new ControlRecord.SessionFenced(sessionId), cancellation);
+        }
+        long timestamp = services.views().refreshView(cancellation).timestamp();
+        List<Outcome> outcomes = OutcomeReader.readSession(openSource(cancellation), sessionId, timestamp);
+        OutcomeHorizon horizon = services.views().refreshView(cancellation).outcomeHorizon();
+        long retainedSince = startTimestamp == 0
+                ? Math.max(horizon.purgeTimestamp(), horizon.restoreTimestamp())
+                : horizon.getRetainedSince(new TransactionId.Session(sessionId, 1));
+        // Replicas discard older rows in any order, so those could have gaps.
+        outcomes.removeIf(outcome -> outcome.timestamp() < retainedSince);
+        return new LookUp(outcomes, !outcomes.isEmpty() || startTimestamp >= retainedSince, retainedSince);
+    }
+
+    @Override
+    public @Nullable Outcome findCommitted(TransactionId.Request id, Cancellation cancellation) {
+        return findCommitted(id, services.views().refreshView(cancellation), cancellation);
+    }
+
+    /** Like {@link #findCommitted(TransactionId.Request, Cancellation)}, as of {@code view}. */
+    @Nullable
+    Outcome findCommitted(TransactionId.Request id, ClusterView view, Cancellation cancellation) {
+        Outcome outcome =
+                openReader(List.of(id), view, cancellation).awaitOutcomes().get(id);
+        if (outcome == null && getHorizon().isExpired(id)) {
+            throw OutcomeErrors.createTooOld(id).toException();
+        }
+        if (outcome != null && !outcome.committed()) {
+            throw OutcomeErrors.createFenced(id).toException();
+        }
+        return outcome;
+    }
+
+    @Override
+    public OutcomeHorizon purgeOutcomes(long timestamp, Cancellation cancellation) {
+        // A later horizon would also hide the outcomes that are yet to be recorded.
+        long maxTimestamp = services.views().refreshView(cancellation).timestamp() + 1;
+        proposeRecord(ControlRecord.RetentionAdvanced.ofPurge(Math.min(timestamp, maxTimestamp)), cancellation);
+        return services.views().refreshView(cancellation).outcomeHorizon();
+    }
+
+    @Override
+    public OutcomeHorizon getHorizon() {
+        return services.views().getView().outcomeHorizon();
+    }
+
+    @Override
+    public long getKnownTimestamp() {
+        return services.views().getView().timestamp();
+    }
+
+    private void proposeRecord(ControlRecord record, Cancellation cancellation) {
+        services.sequencer().sendRequest(new SequencerRequest.Propose(record), cancellation);
+    }
+
+    private OutcomeReader openReader(List<TransactionId> ids, ClusterView view, Cancellation cancellation) {
+        return new OutcomeReader(openSource(cancellation), ids, view.timestamp(), view.outcomeHorizon());
+    }
+
+    private DataSource openSource(Cancellation cancellation) {
+        return services.openSource(
+                () -> cancellation, () -> services.views().getView().catalog(), null, MemoryContext.UNTRACKED);
+    }
+}

@@ -1,0 +1,168 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeErrors;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.outcome.OutcomeSignature;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the statements of a resubmitted transaction from its committed outcome, in order. The first that differs from the
+ * recorded one gets an error. For one thread.
+ */
+public final class OutcomeReplay {
+    private final Outcome outcome;
+    private final List<OutcomeSignature.UndoneWrite> undoneWrites;
+
+    /** The index of the next output. */
+    private int outputIndex;
+
+    /** The index of the first of {@link #undoneWrites} that has not been passed. */
+    private int undoneIndex;
+
+    /** For each answered statement that the client has not rolled back, its output index, or -1 if it was undone. */
+    private final List<Integer> answeredIndexes = new ArrayList<>();
+
+    /** Throws TM003 if the outcome has no signature to compare with, and the retention of the release that wrote it has passed. */
+    public OutcomeReplay(Outcome outcome, OutcomeHorizon horizon) {
+        this.outcome = outcome;
+        OutcomeSignature signature = outcome.signature();
+        undoneWrites = signature == null || signature.interaction() == null
+                ? List.of()
+                : signature.interaction().undoneWrites();
+        if (signature == null
+                && outcome.id() instanceof TransactionId.Request
+                && outcome.timestamp() < horizon.expiryTimestamp()) {
+            throw OutcomeErrors.createTooOld(outcome.id()).toException();
+        }
+    }
+
+    Outcome getOutcome() {
+        return outcome;
+    }
+
+    /** Returns the row count of the DDL statement with {@code digest}, which must be all that the transaction did. */
+    public long replayDefinition(long digest) {
+        if (outcome.signature() != null && !outcome.signature().equals(createDefinitionSignature(digest))) {
+            throw createMismatch();
+        }
+        return outcome.getRowCount();
+    }
+
+    static OutcomeSignature createDefinitionSignature(long digest) {
+        return OutcomeSignature.create(new long[] {digest}, null);
+    }
+
+    /** Compares only the writes that took effect, for a caller that has already answered the others. */
+    void skipUndoneWrites() {
+        undoneIndex = undoneWrites.size();
+    }
+
+    /** Returns the recorded output of the next statement, or throws the error that it had. */
+    StatementOutput replayStatement(Statement statement, LiveStatement planned) {
+        while (!planned.isQuery()
+                && outputIndex < outcome.outputs().size()
+                && outcome.outputs().get(outputIndex).isQuery()) {
+            outputIndex++;
+        }
+        OutcomeSignature signature = outcome.signature();
+        OutcomeSignature.UndoneWrite undone = undoneIndex == undoneWrites.size()
+                ? null
+                : takeUndoneWrite(statement.digest().getAsLong());
+        if (undone != null) {
+            return replayUndoneWrite(undone, planned);
+        }
+        if (outputIndex == outcome.outputs().size()
+                || (signature == null
+                        ? !hasSameColumns(planned, outcome.outputs().get(outputIndex))
+                        : !signature.hasDigest(outputIndex, statement.digest().getAsLong()))) {
+            throw createMismatch();
+        }
+        answeredIndexes.add(outputIndex);
+        return outcome.outputs().get(outputIndex++);
+    }
+
+    /** Returns the result that {@code output}, which {@link #replayStatement} returned, stands for. */
+    StatementResult createResult(LiveStatement planned, StatementOutput output) {
+        if (!hasSameColumns(planned, output)) {
+            throw createUnavailable("the definition of its result columns has changed");
+        }
+        // The rows of a staged transaction are only the sequencer's corrections.
+        boolean hasRows = outcome.stageId() == 0 && !output.rows().isEmpty();
+        if (!hasRows && output.rowCount() > 0 && planned.returnsRows()) {
+            throw createUnavailable("its result rows are not retained");
+        }
+        return hasRows
+                ? Results.create(planned, output)
+                : new StatementResult(output.rowCount(), UpdateCursor.of(List.of()));
+    }
+
+    /** Discards all but the first {@code statementCount} answered statements. */
+    void rollBackTo(int statementCount) {
+        while (answeredIndexes.size() > statementCount) {
+            int index = answeredIndexes.removeLast();
+            outputIndex = index < 0 ? outputIndex : index;
+        }
+    }
+
+    /** Throws unless the answered statements are exactly the writes that took effect. */
+    void checkComplete() {
+        if (answeredIndexes.contains(-1)
+                || !outcome.outputs().subList(outputIndex, outcome.outputs().size()).stream()
+                        .allMatch(StatementOutput::isQuery)) {
+            throw createMismatch();
+        }
+    }
+
+    SqlException createUnavailable(String reason) {
+        return OutcomeErrors.createResultsUnavailable(outcome, reason).toException();
+    }
+
+    /** A resubmission may leave out writes that were undone, as after an error that does not recur. */
+    private OutcomeSignature.@Nullable UndoneWrite takeUndoneWrite(long digest) {
+        long writeCount = answeredIndexes.stream()
+                .filter(index -> index < 0 || !outcome.outputs().get(index).isQuery())
+                .count();
+        for (int index = undoneIndex; index < undoneWrites.size(); index++) {
+            OutcomeSignature.UndoneWrite undone = undoneWrites.get(index);
+            if (undone.index() == writeCount && undone.digest() == digest) {
+                undoneIndex = index + 1;
+                return undone;
+            }
+        }
+        return null;
+    }
+
+    private StatementOutput replayUndoneWrite(OutcomeSignature.UndoneWrite undone, LiveStatement planned) {
+        if (undone.errorState() != null) {
+            SqlError error = SqlError.of(
+                    undone.errorState(),
+                    "the statement failed when its transaction was first submitted, and was rolled back to a savepoint");
+            throw (undone.constraintName() == null ? error : error.withConstraintName(undone.constraintName()))
+                    .toException();
+        }
+        answeredIndexes.add(-1);
+        return new StatementOutput(undone.rowCount(), List.of(), false, getResultTypeHash(planned));
+    }
+
+    private static boolean hasSameColumns(LiveStatement planned, StatementOutput output) {
+        return getResultTypeHash(planned) == output.resultTypeHash() && planned.isQuery() == output.isQuery();
+    }
+
+    /** A statement that can no longer be planned has no result columns. */
+    private static int getResultTypeHash(LiveStatement planned) {
+        return planned.getPlan() == null ? 0 : planned.getPlan().getResultTypeHash();
+    }
+
+    private SqlException createMismatch() {
+        return OutcomeErrors.createOtherStatements(outcome).toException();
+    }
+}

@@ -1,0 +1,212 @@
+package dev.tidemark.gateway.coordinator;
+
+import com.google.common.collect.Iterables;
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a transaction whose results are sent before its commit safe to resubmit. If its request id has committed, each write
+ * returns its recorded result, queries see the committed state, and the commit writes nothing.
+ */
+final class ResubmittableTransaction implements Transaction {
+    private final Services services;
+    private final TransactionState state;
+    private final SentResults sent;
+    private final ClusterTransaction delegate;
+
+    /** The id that had no outcome at the snapshot. */
+    private TransactionId.@Nullable Request checkedId;
+
+    /** Present once the transaction has turned out to repeat a committed one. {@link #delegate} then only runs queries. */
+    private @Nullable OutcomeReplay replay;
+
+    private int replayedCount;
+    private @Nullable TransactionId bufferedId;
+
+    ResubmittableTransaction(Services services, TransactionOptions options) {
+        this.services = services;
+        delegate = new ClusterTransaction(services, options);
+        state = delegate.getState();
+        sent = state.getSentResults();
+    }
+
+    @Override
+    public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
+        UpdateCursor rows = delegate.executeQuery(statement, cancellation);
+        if (!sent.getWrites().isEmpty()
+                && statement.planner().apply(getCatalog()).readsTables()) {
+            sent.addQuery();
+        }
+        return rows;
+    }
+
+    @Override
+    public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {
+        if (replay == null) {
+            delegate.prefetchKeys(statements, cancellation);
+        }
+    }
+
+    @Override
+    public StatementResult bufferWrite(
+            Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
+        if (replay == null
+                && requestId != null
+                && !requestId.equals(checkedId)
+                && sent.getWrites().isEmpty()) {
+            replay = findReplay(requestId, cancellation);
+        }
+        if (replay != null) {
+            StatementResult result = replayStatement(replay, statement, false);
+            replayedCount++;
+            return result;
+        }
+        try {
+            StatementResult result = delegate.bufferWrite(statement, requestId, cancellation);
+            sent.addWrite(statement, result.rowCount());
+            return result;
+        } catch (SqlException e) {
+            // The digest of a COPY would wait for the rest of its data.
+            if (requestId != null
+                    && statement.input() == null
+                    && !e.getState().isRetryable()
+                    && !cancellation.isCancelled()) {
+                sent.addFailedWrite(statement, e.getError());
+            }
+            throw e;
+        }
+    }
+
+    /** Reads at the snapshot, so the writes either are replayed or meet no row of another submission. */
+    private @Nullable OutcomeReplay findReplay(TransactionId.Request id, Cancellation cancellation) {
+        ClusterView view = delegate.takeSnapshot(cancellation);
+        Outcome outcome = new ClusterOutcomeStore(services).findCommitted(id, view, cancellation);
+        checkedId = id;
+        return outcome == null ? null : new OutcomeReplay(outcome, view.outcomeHorizon());
+    }
+
+    /** {@code isAborting} is whether the batch is evaluated only to be rolled back, by a last statement that fails to plan. */
+    private StatementResult replayStatement(OutcomeReplay current, Statement statement, boolean isAborting) {
+        LiveStatement planned;
+        try {
+            planned = LiveStatement.create(statement.planner().apply(getCatalog()), statement.context(), null);
+        } catch (SqlException e) {
+            if (isAborting) {
+                throw e;
+            }
+            planned = LiveStatement.createFailed(e.getError());
+        }
+        return current.createResult(planned, current.replayStatement(statement, planned));
+    }
+
+    @Override
+    public void enableAtomicMode() {
+        delegate.enableAtomicMode();
+    }
+
+    @Override
+    public void endBufferedTransaction(TransactionId id) {
+        if (replay == null) {
+            sent.endTransaction(id);
+            delegate.endBufferedTransaction(id);
+        }
+        bufferedId = id;
+    }
+
+    @Override
+    public void rollBackTo(int bufferedWriteCount) {
+        if (replay == null) {
+            sent.rollBackTo(bufferedWriteCount);
+            delegate.rollBackTo(bufferedWriteCount);
+        } else {
+            replay.rollBackTo(bufferedWriteCount);
+            replayedCount = bufferedWriteCount;
+        }
+    }
+
+    @Override
+    public CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation) {
+        int endIndex = bufferedId != null ? 0 : findTransactionEnd(steps);
+        TransactionId id = bufferedId != null
+                ? bufferedId
+                : endIndex == steps.size() ? lastId : steps.get(endIndex - 1).transactionId();
+        if (replay == null) {
+            sent.endTransaction(Objects.requireNonNull(id));
+            return delegate.commit(steps, lastId, cancellation);
+        }
+        List<StatementResult> results =
+                new ArrayList<>(Collections.nCopies(replayedCount, new StatementResult(0, UpdateCursor.of(List.of()))));
+        try {
+            for (Step step : steps.subList(0, endIndex)) {
+                results.add(replayStatement(replay, step.statement(), id instanceof TransactionId.Session));
+            }
+            replay.checkComplete();
+            if (!replay.getOutcome().id().equals(id)) {
+                throw new SqlException(
+                        SqlState.ACTIVE_SQL_TRANSACTION,
+                        "tidemark.request_id was changed after a write had returned the result of its first submission");
+            }
+        } catch (SqlException e) {
+            return new CommitReport(
+                    results, 0, List.of(), e.getError(), 0, getProgress().statistics());
+        }
+        List<Long> timestamps = new ArrayList<>(List.of(replay.getOutcome().timestamp()));
+        int replayedStatementCount = results.size();
+        CommitReport rest = commitRest(steps.subList(endIndex, steps.size()), lastId, cancellation);
+        results.addAll(rest.results());
+        timestamps.addAll(rest.timestamps());
+        return new CommitReport(
+                results,
+                replayedStatementCount + rest.committedStatementCount(),
+                timestamps,
+                rest.error(),
+                rest.errorTimestamp(),
+                rest.statistics());
+    }
+
+    /** Commits the later transactions of a split pipeline, each of which is replayed if it has an outcome of its own. */
+    private CommitReport commitRest(List<Step> steps, TransactionId lastId, Cancellation cancellation) {
+        try (Transaction rest = new ClusterTransaction(services, state.getOptions())) {
+            return rest.commit(steps, lastId, cancellation);
+        } catch (SqlException e) {
+            return new CommitReport(
+                    List.of(), 0, List.of(), e.getError(), 0, getProgress().statistics());
+        }
+    }
+
+    /** Returns how many of {@code steps} belong to the first transaction. */
+    private static int findTransactionEnd(List<Step> steps) {
+        int index = Iterables.indexOf(steps, step -> step.transactionId() != null);
+        return index < 0 ? steps.size() : index + 1;
+    }
+
+    private Catalog getCatalog() {
+        return services.views().getView().catalog();
+    }
+
+    @Override
+    public Progress getProgress() {
+        return delegate.getProgress();
+    }
+
+    @Override
+    public long getReadTimestamp() {
+        return delegate.getReadTimestamp();
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+}

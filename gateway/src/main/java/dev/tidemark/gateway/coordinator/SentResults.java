@@ -1,0 +1,79 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.outcome.OutcomeSignature;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.SqlError;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a transaction has told its client before its commit. Its outcome records this, so that a resubmission can follow the
+ * same path, and a concurrent submission that commits first must agree with it. For one thread.
+ */
+final class SentResults {
+    /** Bounds the size of an outcome. A resubmission gets TM002 at an undone write beyond this count. */
+    private static final int MAX_UNDONE_WRITE_COUNT = 1_000;
+
+    private final List<Write> writes = new ArrayList<>();
+    private final List<OutcomeSignature.UndoneWrite> undoneWrites = new ArrayList<>();
+    private long submissionId;
+    private boolean hasQueryAfterWrite;
+    private @Nullable TransactionId id;
+
+    /** {@code undoneCount} is the size that {@link #undoneWrites} had when the write ran. */
+    record Write(Statement statement, long rowCount, int undoneCount) {}
+
+    List<Write> getWrites() {
+        return writes;
+    }
+
+    void addWrite(Statement statement, long rowCount) {
+        submissionId = statement.context().seed();
+        writes.add(new Write(statement, rowCount, undoneWrites.size()));
+    }
+
+    void addFailedWrite(Statement statement, SqlError error) {
+        addUndoneWrite(
+                undoneWrites.size(),
+                new OutcomeSignature.UndoneWrite(
+                        writes.size(), statement.digest().getAsLong(), 0, error.state(), error.constraintName()));
+    }
+
+    void addQuery() {
+        hasQueryAfterWrite |= !writes.isEmpty();
+    }
+
+    /** Returns whether the client may have seen a value that a write generated, without RETURNING. */
+    boolean hasQueryAfterWrite() {
+        return hasQueryAfterWrite;
+    }
+
+    void rollBackTo(int writeCount) {
+        while (writes.size() > writeCount) {
+            Write write = writes.removeLast();
+            addUndoneWrite(
+                    write.undoneCount(),
+                    new OutcomeSignature.UndoneWrite(
+                            writes.size(), write.statement().digest().getAsLong(), write.rowCount(), null, null));
+        }
+    }
+
+    /** Names the transaction, unless it has a name already. */
+    void endTransaction(TransactionId transactionId) {
+        id = id == null ? transactionId : id;
+    }
+
+    /** Returns what the outcome of {@code transactionId} records, or null unless results of that transaction were sent. */
+    OutcomeSignature.@Nullable Interaction findInteraction(TransactionId transactionId) {
+        return transactionId.equals(id) && !(writes.isEmpty() && undoneWrites.isEmpty())
+                ? new OutcomeSignature.Interaction(submissionId, undoneWrites)
+                : null;
+    }
+
+    private void addUndoneWrite(int index, OutcomeSignature.UndoneWrite write) {
+        if (undoneWrites.size() < MAX_UNDONE_WRITE_COUNT) {
+            undoneWrites.add(index, write);
+        }
+    }
+}

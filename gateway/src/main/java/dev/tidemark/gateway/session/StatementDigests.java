@@ -1,0 +1,64 @@
+package dev.tidemark.gateway.session;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.codec.ValueCodec;
+import dev.tidemark.gateway.auth.Login;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes what identifies a write in the outcome of its request id: 64 bits of the SHA-256 hash of its user, its text and its
+ * parameter values. No part depends on the catalog, so a resubmission is recognized even if it can no longer be planned.
+ */
+final class StatementDigests {
+    private static final byte NULL_TAG = 0;
+    private static final byte TEXT_TAG = 1;
+    private static final byte ENCODED_TAG = 2;
+
+    private StatementDigests() {}
+
+    static Hasher createHasher() {
+        return Hashing.sha256().newHasher();
+    }
+
+    static HashCode hashText(String text) {
+        return Hashing.sha256().hashString(text, StandardCharsets.UTF_8);
+    }
+
+    /** {@code dataHash} is that of the data of a COPY. */
+    static long computeDigest(Login login, Portal portal, @Nullable HashCode dataHash) {
+        ByteWriter writer = new ByteWriter(128);
+        writer.writeString(login.userName());
+        writer.writeSigned(login.userId());
+        writer.writeBytes(portal.getStatement().getTextHash().asBytes());
+        for (int index = 0; index < portal.getStatement().getParameterTypes().size(); index++) {
+            writeParameter(
+                    writer,
+                    portal.findUntypedText(index),
+                    portal.getParameters().get(index));
+        }
+        if (dataHash != null) {
+            writer.writeBytes(dataHash.asBytes());
+        }
+        return Hashing.sha256()
+                .hashBytes(writer.getArray(), 0, writer.getLength())
+                .asLong();
+    }
+
+    /** Only the plan gives a value to {@code untypedText}. Strings and integers have the same digest with and without a type. */
+    private static void writeParameter(ByteWriter writer, byte @Nullable [] untypedText, @Nullable Object value) {
+        if (value == null) {
+            writer.writeByte(NULL_TAG);
+        } else if (untypedText != null || value instanceof String || value instanceof Long) {
+            writer.writeByte(TEXT_TAG);
+            writer.writeBytes(
+                    untypedText != null ? untypedText : value.toString().getBytes(StandardCharsets.UTF_8));
+        } else {
+            writer.writeByte(ENCODED_TAG);
+            ValueCodec.writeValue(writer, value);
+        }
+    }
+}

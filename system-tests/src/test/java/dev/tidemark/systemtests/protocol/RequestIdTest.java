@@ -1,0 +1,302 @@
+package dev.tidemark.systemtests.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.gateway.WireClient;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Resubmissions and look-ups within the retention. Each test runs with a timed and with a permanent id. */
+class RequestIdTest extends ProtocolFixture {
+    private static final String SET = "C(SET) ";
+
+    private String id;
+
+    static Stream<String> createIds() {
+        return Stream.of("timed:" + System.currentTimeMillis() + ":" + UUID.randomUUID(), "order/" + UUID.randomUUID());
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void onlyTheSameUserTextAndValuesGetTheFirstResults(String requestId) {
+        id = requestId;
+        String update = "UPDATE t SET v = v + $1 WHERE id = 0 RETURNING v";
+        assertThat(runWithParameter(client, update, 5)).endsWith("D(5) C(UPDATE 1) Z(I)");
+        observer.runQuery("CREATE USER billing READ WRITE");
+        try (WireClient otherUser = WireClient.connect(cluster.getSqlPort(1), "user", "billing")) {
+            assertThat(runWithParameter(otherUser, update, 5)).endsWith("E(TM002) Z(I)");
+        }
+        observer.runQuery("DROP USER billing");
+
+        assertThat(runWithParameter(observer, update, 6)).endsWith("E(TM002) Z(I)");
+        assertThat(runWithParameter(observer, update.replace('+', '-'), 5)).endsWith("E(TM002) Z(I)");
+        for (String other : List.of("DELETE FROM t", formatInsert(1), "TRUNCATE t", "DROP TABLE t")) {
+            assertThat(submit(other)).as(other).isEqualTo(SET + "E(TM002) Z(I)");
+        }
+        assertThat(runWithParameter(observer, update, 5)).endsWith("D(5) C(UPDATE 1) Z(I)");
+        assertThat(readTable()).isEqualTo("0=5");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void copyIsComparedByItsData(String requestId) {
+        id = requestId;
+        assertThat(copyRows("1\t1\n2\t2\n")).endsWith("C(COPY 2) Z(I)");
+        assertThat(copyRows("1\t1\n", "2\t2\n")).endsWith("C(COPY 2) Z(I)");
+        assertThat(copyRows("3\t1\n4\t2\n")).endsWith("E(TM002) Z(I)");
+        assertThat(readTable()).isEqualTo("0=0 1=1 2=2");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void failedAttemptDoesNotConsumeItsId(String requestId) {
+        id = requestId;
+        assertThat(submit(formatInsert(0))).isEqualTo(SET + "E(23505) Z(I)");
+        submit("BEGIN", formatInsert(1), "ROLLBACK");
+        assertThat(submit(INCREMENT)).isEqualTo(SET + "C(UPDATE 1) Z(I)");
+        assertThat(readTable()).isEqualTo("0=1");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void idOfAnAbandonedBatchNamesNoOtherWrite(String requestId) {
+        id = requestId;
+        for (String batch : List.of("UPDATE t SET door = 1", "UPDAT t", "SELECT 1 / 0", "BEGIN; SELECT 1; ROLLBACK")) {
+            client.runQuery("SET tidemark.request_id = '" + id + "'");
+            client.runQuery(batch);
+            assertThat(client.runQuery(INCREMENT)).isEqualTo("C(UPDATE 1) Z(I)");
+        }
+        assertThat(submit("SELECT 1")).endsWith("C(SELECT 1) Z(I)");
+        client.runQuery(INCREMENT);
+        assertThat(submit()).isEqualTo(SET + "E(25P01) Z(I)");
+        client.runQuery(INCREMENT);
+
+        assertThat(lookUp()).isEqualTo("not_committed,0,{}");
+        assertThat(readTable()).isEqualTo("0=6");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void idCoversTheBlockThatItsPipelineOpens(String requestId) {
+        id = requestId;
+        for (int attempt = 0; attempt < 2; attempt++) {
+            submit(INCREMENT, INCREMENT, "BEGIN");
+            client.runQuery(formatInsert(1));
+            assertThat(client.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        }
+        assertThat(readTable()).isEqualTo("0=2 1=0");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void lookUpReportsTheCommittedPartOfAPipelineAndFencesTheRest(String requestId) {
+        id = requestId;
+        String[] pipeline = {
+            formatInsert(1), "UPDATE t SET v = v + 1", INCREMENT, "UPDATE t SET v = 6 / (v - 2)", INCREMENT
+        };
+        assertThat(submit(pipeline)).endsWith("E(22012) Z(I)");
+        assertThat(lookUp()).isEqualTo("committed,3,{1,2,1}");
+        assertThat(observer.queryRow("SELECT commit_timestamps[1] = commit_timestamp, commit_timestamps[3] < "
+                        + client.getCommitTimestamp() + " FROM tidemark.outcome('" + id + "')"))
+                .isEqualTo("t,t");
+
+        observer.runQuery(INCREMENT);
+        assertThat(submit(pipeline)).endsWith("C(UPDATE 2) C(UPDATE 1) E(TM004) Z(I)");
+        assertThat(lookUp()).isEqualTo("committed,3,{1,2,1}");
+        assertThat(readTable()).isEqualTo("0=3 1=1");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void resubmittedPipelineResumesAfterItsCommittedPart(String requestId) {
+        id = requestId;
+        client.addStatements(formatSetId(), formatInsert(1)).addMessage('H');
+        assertThat(client.runPipeline(INCREMENT, "UPDATE t SET v = 6 / (v - 1)"))
+                .endsWith("E(22012) Z(I)");
+        observer.runQuery(INCREMENT);
+
+        client.addStatements(formatSetId(), formatInsert(1)).addMessage('H');
+        assertThat(client.runPipeline(INCREMENT, "UPDATE t SET v = 6 / (v - 1)"))
+                .endsWith("C(UPDATE 1) C(UPDATE 2) Z(I)");
+        assertThat(readTable()).isEqualTo("0=6 1=-6");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void blockReturnsOnlyStoredValues(String requestId) {
+        id = requestId;
+        String insert = "INSERT INTO t VALUES ((random() * 1e15)::bigint, 7) RETURNING id";
+        beginBlock(observer);
+        observer.runQuery(insert);
+        beginBlock(client);
+        String firstResult = client.runQuery(insert);
+        assertThat(client.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        assertThat(observer.runQuery("COMMIT")).as("the concurrent submission").isEqualTo("E(TM001) Z(I)");
+
+        beginBlock(observer);
+        assertThat(observer.runQuery(insert)).isEqualTo(firstResult);
+        assertThat(firstResult).contains("D(" + observer.queryRow("SELECT id FROM t WHERE v = 7") + ")");
+        assertThat(observer.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        assertThat(observer.getCommitTimestamp()).isEqualTo(client.getCommitTimestamp());
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void concurrentSubmissionSucceedsUnlessItHasSeenItsOwnValues(String requestId) {
+        id = requestId;
+        String insert = "INSERT INTO t VALUES ((random() * 1e15)::bigint, 7)";
+        try (WireClient reader = connect(3)) {
+            for (WireClient session : List.of(client, observer, reader)) {
+                beginBlock(session);
+                session.runQuery(insert);
+            }
+            reader.runQuery("SELECT id FROM t WHERE v = 7");
+            assertThat(client.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+            assertThat(observer.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+            assertThat(reader.runQuery("COMMIT")).isIn("E(TM001) Z(I)", "E(40001) Z(I)");
+        }
+        assertThat(observer.queryRow("SELECT count(*) FROM t")).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void blockWithSavepointsTakesTheSamePathAgain(String requestId) {
+        id = requestId;
+        List<String> statements = List.of(
+                formatInsert(1),
+                "SAVEPOINT a",
+                formatInsert(2),
+                formatInsert(0),
+                "ROLLBACK TO a",
+                formatInsert(2),
+                "SAVEPOINT b",
+                formatInsert(3),
+                "ROLLBACK TO b",
+                formatInsert(4),
+                "COMMIT");
+        beginBlock(client);
+        List<String> firstResults = statements.stream().map(client::runQuery).toList();
+        assertThat(firstResults).contains("E(23505) Z(E)").endsWith("C(COMMIT) Z(I)");
+
+        beginBlock(observer);
+        assertThat(statements.stream().map(observer::runQuery)).containsExactlyElementsOf(firstResults);
+        beginBlock(observer);
+        assertThat(statements.stream()
+                        .filter(sql -> !sql.equals("ROLLBACK TO b"))
+                        .map(observer::runQuery))
+                .endsWith("E(TM002) Z(I)");
+        assertThat(readTable()).isEqualTo("0=0 1=0 2=0 4=0");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void definitionsReturnTheirFirstResults(String requestId) {
+        id = requestId;
+        String[] pipeline = {
+            "DROP TABLE IF EXISTS copied", "CREATE TABLE copied AS SELECT * FROM t",
+                    "ALTER TABLE copied ADD COLUMN dock int",
+            "CREATE UNIQUE INDEX ON copied (dock)", "CREATE TABLE IF NOT EXISTS copied (id int)",
+                    "UPDATE copied SET v = v + 1"
+        };
+        String firstResults = submit(pipeline).replace("N(00000) ", "").replace("N(42P07) ", "");
+        assertThat(firstResults).contains("C(SELECT 1)").endsWith("C(UPDATE 1) Z(I)");
+
+        assertThat(submit(pipeline)).isEqualTo(firstResults);
+        assertThat(observer.queryRow("SELECT * FROM copied")).isEqualTo("0,1,null");
+        assertThat(lookUp()).isEqualTo("committed,6,{0,1,0,0,0,1}");
+        observer.runQuery("DROP TABLE copied");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void stagedWriteIsCommittedWithoutItsResultRows(String requestId) {
+        id = requestId;
+        String insert = "INSERT INTO t SELECT i, 0 FROM generate_series(1, 50000) i RETURNING id";
+        assertThat(submit(insert)).endsWith("C(INSERT 0 50000) Z(I)");
+        assertThat(submit(insert)).isEqualTo(SET + "E(TM001) Z(I)");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void fencedIdWritesNothing(String requestId) {
+        id = requestId;
+        assertThat(lookUp()).isEqualTo("not_committed,0,{}");
+        assertThat(submit(INCREMENT, INCREMENT)).isEqualTo(SET + "E(55000) Z(I)");
+        assertThat(submit("DROP TABLE t")).isEqualTo(SET + "E(55000) Z(I)");
+        assertThat(readTable()).isEqualTo("0=0");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void atomicBlockWithReadDependentWritesIsOneRequest(String requestId) {
+        id = requestId;
+        List<String> statements = List.of(
+                "SET LOCAL tidemark.pipeline_mode = 'atomic'",
+                "SELECT 1 FROM t WHERE id = 0",
+                INCREMENT + " RETURNING v",
+                "SAVEPOINT a",
+                "UPDATE t SET v = 1 / (v - 1)",
+                "ROLLBACK TO a",
+                "INSERT INTO t SELECT 1, v + 6 FROM t RETURNING v",
+                "SELECT v FROM t WHERE id = 1",
+                "DELETE FROM t WHERE id = 5");
+        beginBlock(client);
+        beginBlock(observer);
+        List<String> firstResults = statements.stream().map(client::runQuery).toList();
+        assertThat(firstResults).contains("T D(1) C(UPDATE 1) Z(T)", "E(22012) Z(E)", "T D(7) C(INSERT 0 1) Z(T)");
+        statements.forEach(observer::runQuery);
+        assertThat(client.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        assertThat(observer.runQuery("COMMIT")).isIn("E(TM001) Z(I)", "E(40001) Z(I)");
+
+        client.runQuery(INCREMENT);
+        beginBlock(observer);
+        assertThat(statements.stream().map(observer::runQuery)).containsExactlyElementsOf(firstResults);
+        assertThat(observer.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        assertThat(lookUp()).isEqualTo("committed,1,{2}");
+        assertThat(readTable()).isEqualTo("0=2 1=7");
+    }
+
+    @Test
+    void timedIdWithAWrongTimeIsRefused() {
+        id = "timed:" + (System.currentTimeMillis() + TimeUnit.HOURS.toMillis(1)) + ":ahead";
+        assertThat(submit(INCREMENT)).isEqualTo(SET + "E(22023) Z(I)");
+        id = "timed:now:malformed";
+        assertThat(submit(INCREMENT)).isEqualTo("E(22023) Z(I)");
+        assertThat(readTable()).isEqualTo("0=0");
+    }
+
+    private String formatSetId() {
+        return "SET LOCAL tidemark.request_id = '" + id + "'";
+    }
+
+    private String submit(String... statements) {
+        return client.addStatements(formatSetId()).runPipeline(statements);
+    }
+
+    private void beginBlock(WireClient session) {
+        assertThat(session.runQuery("BEGIN; " + formatSetId())).endsWith("Z(T)");
+    }
+
+    private String runWithParameter(WireClient session, String sql, Object value) {
+        return session.addStatements(formatSetId())
+                .addParse("", sql)
+                .addBind("", "", value)
+                .addExecute("", 0)
+                .sync();
+    }
+
+    private String copyRows(String... chunks) {
+        client.addMessage('Q', formatSetId() + "; COPY t FROM STDIN");
+        Stream.of(chunks).forEach(client::addCopyData);
+        return client.addMessage('c').readUntilReady();
+    }
+
+    private String lookUp() {
+        return observer.queryRow("SELECT status, transaction_count, row_counts FROM tidemark.outcome('" + id + "')");
+    }
+}
