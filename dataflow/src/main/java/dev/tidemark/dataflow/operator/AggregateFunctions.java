@@ -10,6 +10,7 @@ import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.value.Numerics;
+import dev.tidemark.sql.value.ValueMeter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,11 +56,15 @@ final class AggregateFunctions {
     /** Returns {@code string_agg} or {@code array_agg}. Rows that the call's order does not separate sort by their values. */
     static @Nullable Object finishCollection(AggregateCall call, ValueMultiset values) {
         List<Row> inputs = new ArrayList<>();
+        long[] repeatedBytes = {0};
         ObjLongConsumer<Object> collector = (value, count) -> {
             if (count + inputs.size() > Limits.MAX_ROW_BYTES) {
                 throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, call.function() + " has too many input rows");
             }
             inputs.addAll(Collections.nCopies((int) count, (Row) value));
+            // Copies share their value here, but not once the result is encoded.
+            repeatedBytes[0] += (count - 1) * Row.estimateValueBytes(((Row) value).get(0));
+            ValueMeter.reserveBytes(repeatedBytes[0]);
         };
         if (call.distinct()) {
             values.forEachDistinct(collector);

@@ -1,15 +1,18 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Plan;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +29,12 @@ record ConstantNode(Function<Execution, UpdateCursor> opener) implements Node {
     }
 
     static ConstantNode compileValues(Plan.Values plan) {
-        List<Evaluator[]> rows =
-                plan.rows().stream().map(ExpressionCompiler::compileAll).toList();
-        return new ConstantNode(execution -> {
-            List<Update> updates = new ArrayList<>(rows.size());
-            for (Evaluator[] row : rows) {
-                updates.add(new Update(evaluateRow(row, execution.getContext()), 1));
-            }
-            return UpdateCursor.of(updates);
-        });
+        List<Evaluator> rows = plan.rows().stream()
+                .map(row -> ExpressionCompiler.compile(new Expression.Tuple(row, SqlType.RECORD)))
+                .toList();
+        int width = plan.types().size();
+        return new ConstantNode(execution -> Cursors.fromIterator(Iterators.transform(
+                rows.iterator(), row -> new Update(evaluateRow(row, width, execution.getContext()), 1))));
     }
 
     static ConstantNode compileSystemScan(Plan.SystemScan plan) {
@@ -47,11 +47,11 @@ record ConstantNode(Function<Execution, UpdateCursor> opener) implements Node {
         });
     }
 
-    private static Row evaluateRow(Evaluator[] evaluators, StatementContext context) {
+    private static Row evaluateRow(Evaluator tuple, int width, StatementContext context) {
         try {
-            return Row.of(ExpressionCompiler.evaluateAll(evaluators, Row.EMPTY, context));
+            return (Row) Objects.requireNonNull(tuple.evaluate(Row.EMPTY, context));
         } catch (SqlException e) {
-            return ErrorRows.createPadded(Row.EMPTY, 0, evaluators.length, e.getError());
+            return ErrorRows.createPadded(Row.EMPTY, 0, width, e.getError());
         }
     }
 

@@ -9,12 +9,14 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.SetFunction;
 import dev.tidemark.sql.function.SetFunctions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.view.LinearPlan;
 import java.util.BitSet;
+import dev.tidemark.sql.value.ValueMeter;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -59,6 +61,10 @@ final class FlatMapNode extends LinearNode {
                 updates::close);
     }
 
+    private Iterator<Row> generateRows(Row row, StatementContext context) {
+        return function.generateRows(Row.of(ExpressionCompiler.evaluateAll(arguments, row, context)));
+    }
+
     private Iterator<Update> expandRow(Update update, Execution execution) {
         Row row = update.row();
         if (ErrorRows.isError(row, inputWidth)) {
@@ -78,8 +84,7 @@ final class FlatMapNode extends LinearNode {
                 cancellation.throwIfCancelled();
                 try {
                     if (generated == null) {
-                        generated = function.generateRows(
-                                Row.of(ExpressionCompiler.evaluateAll(arguments, row, execution.getContext())));
+                        generated = ValueMeter.evaluate(FlatMapNode.this::generateRows, row, execution.getContext());
                     }
                     if (!generated.hasNext()) {
                         return endOfData();

@@ -1,14 +1,21 @@
 package dev.tidemark.sql.expression;
 
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Simplifies one node whose children are already simplified. */
 final class ConstantFolder {
+    private static final int MAX_GROWTH_LENGTH = 1 << 10;
+
     private ConstantFolder() {}
 
     static Expression foldNode(Expression node) {
@@ -27,7 +34,40 @@ final class ConstantFolder {
                     Expression.AnyComparison _,
                     Expression.IsNull _,
                     Expression.Not _,
-                    Expression.Tuple _ -> hasConstantInputs(node) ? evaluateNode(node, StatementContext.EMPTY) : node;
+                    Expression.Tuple _ -> hasConstantInputs(node) ? foldUnlessLarge(node) : node;
+        };
+    }
+
+    /** Plans are cached, stored and sent to workers, so a short text must not yield a large constant. */
+    private static Expression foldUnlessLarge(Expression node) {
+        Expression folded = evaluateNode(node, StatementContext.EMPTY);
+        long resultLength = measureConstants(folded);
+        int growthFactor = node.type().kind() == TypeKind.TEXT || node.type().kind() == TypeKind.BYTEA ? 1 : 2;
+        return resultLength <= MAX_GROWTH_LENGTH
+                        || resultLength <= MAX_GROWTH_LENGTH + growthFactor * measureConstants(node)
+                ? folded
+                : node;
+    }
+
+    private static long measureConstants(Expression node) {
+        return node instanceof Expression.Constant constant
+                ? measureValue(constant.value())
+                : Expressions.getChildren(node).stream()
+                        .mapToLong(ConstantFolder::measureConstants)
+                        .sum();
+    }
+
+    /** Returns a lower bound of the length of {@code value} as text. */
+    private static long measureValue(@Nullable Object value) {
+        return switch (value) {
+            case String text -> text.length();
+            case Bytes bytes -> bytes.getLength();
+            case Jsonb jsonb -> jsonb.getText().length();
+            case Row row ->
+                Arrays.stream(row.getValues())
+                        .mapToLong(ConstantFolder::measureValue)
+                        .sum();
+            case null, default -> 1;
         };
     }
 
@@ -49,7 +89,8 @@ final class ConstantFolder {
 
     private static boolean hasConstantInputs(Expression node) {
         for (Expression child : Expressions.getChildren(node)) {
-            if (!(child instanceof Expression.Constant)) {
+            if (!(child instanceof Expression.Constant
+                    || (child instanceof Expression.Call && hasConstantInputs(child)))) {
                 return false;
             }
         }

@@ -75,7 +75,7 @@ final class EvaluationCosts {
                 : value -> countQuadraticSteps(estimateBytes(value));
     }
 
-    private static boolean hasVariableLength(Expression argument) {
+    static boolean hasVariableLength(Expression argument) {
         return argument.type().isArray()
                 || switch (argument.type().kind()) {
                     case TEXT, VARCHAR, BPCHAR, BYTEA, JSON, JSONB -> true;

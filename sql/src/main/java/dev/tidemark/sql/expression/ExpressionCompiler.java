@@ -6,9 +6,11 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.sql.function.FunctionRegistry;
 import dev.tidemark.sql.value.ValueFormats;
+import dev.tidemark.sql.value.ValueMeter;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles expressions to trees of closures. Compilation costs about one allocation per node. */
@@ -18,7 +20,40 @@ public final class ExpressionCompiler {
     /** An evaluator that is compiled under a {@link WorkBudget} charges the one that is active when it runs. */
     public static Evaluator compile(Expression expression) {
         Evaluator evaluator = compileNode(expression);
-        return WorkBudget.isActive() ? EvaluationCosts.meterNode(evaluator) : evaluator;
+        if (WorkBudget.isActive()) {
+            return EvaluationCosts.meterNode(evaluator);
+        }
+        if (!handlesLargeValues(expression)) {
+            return evaluator;
+        }
+        BiFunction<Row, StatementContext, @Nullable Object> function = evaluator::evaluate;
+        return (row, context) -> ValueMeter.evaluate(function, row, context);
+    }
+
+    /** Returns whether {@code expression} may allocate in proportion to a value of variable length, or holds such a result. */
+    private static boolean handlesLargeValues(Expression expression) {
+        return computesLargeValue(expression)
+                || switch (expression) {
+                    case Expression.Call call ->
+                        Expressions.stripRelabeling(call) instanceof Expression.Call
+                                && call.arguments().stream().anyMatch(EvaluationCosts::hasVariableLength);
+                    case Expression.Column _, Expression.Constant _, Expression.Parameter _ -> false;
+                    default ->
+                        Expressions.getChildren(expression).stream().anyMatch(ExpressionCompiler::computesLargeValue);
+                };
+    }
+
+    private static boolean computesLargeValue(Expression expression) {
+        return switch (Expressions.stripRelabeling(expression)) {
+            case Expression.Call call -> EvaluationCosts.hasVariableLength(call);
+            case Expression.Tuple tuple -> tuple.elements().stream().anyMatch(ExpressionCompiler::computesLargeValue);
+            case Expression.Coalesce coalesce ->
+                coalesce.operands().stream().anyMatch(ExpressionCompiler::computesLargeValue);
+            case Expression.Case choice ->
+                computesLargeValue(choice.otherwise())
+                        || choice.results().stream().anyMatch(ExpressionCompiler::computesLargeValue);
+            default -> false;
+        };
     }
 
     private static Evaluator compileNode(Expression expression) {

@@ -6,7 +6,10 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueFormats;
+import dev.tidemark.sql.value.ValueMeter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -74,11 +77,18 @@ final class ArrayFunctions {
     /** Splits into characters if {@code delimiter} is null. */
     static Row splitText(String text, @Nullable String delimiter) {
         if (text.isEmpty() || delimiter == null) {
+            ValueMeter.reserveElements(text.length());
             return Row.of(text.codePoints().mapToObj(Character::toString).toArray());
         }
-        return delimiter.isEmpty()
-                ? Row.of(text)
-                : Row.of(Splitter.on(delimiter).splitToList(text).toArray());
+        if (delimiter.isEmpty()) {
+            return Row.of(text);
+        }
+        List<String> parts = new ArrayList<>();
+        for (String part : Splitter.on(delimiter).split(text)) {
+            parts.add(part);
+            ValueMeter.reserveElements(parts.size());
+        }
+        return Row.of(parts.toArray());
     }
 
     private static Row concatenateArrays(@Nullable Object left, @Nullable Object right) {

@@ -4,6 +4,7 @@ import com.google.re2j.Matcher;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.value.Texts;
+import dev.tidemark.sql.value.ValueMeter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,8 +78,14 @@ final class PatternFunctions {
                         arguments.getText(1),
                         arguments.getText(2),
                         arguments.getOrDefault(3, "")));
-        registry.define("regexp_count(text,text):int4", (String text, String pattern) ->
-                (long) findMatches(text, pattern, "g").size());
+        registry.define("regexp_count(text,text):int4", (String text, String pattern) -> {
+            Matcher matcher = RegularExpressions.createMatcher(text, pattern, "");
+            long matchCount = 0;
+            while (findNext(matcher, text)) {
+                matchCount++;
+            }
+            return matchCount;
+        });
         registry.define(
                 "substring(text,text):text",
                 (String text, String pattern) -> findMatches(text, pattern, "").stream()
@@ -123,10 +130,13 @@ final class PatternFunctions {
     static List<Row> findMatches(String text, String pattern, String flags) {
         Matcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
         List<Row> matches = new ArrayList<>();
+        long matchBytes = 0;
         while ((matches.isEmpty() || flags.contains("g")) && findNext(matcher, text)) {
             matches.add(Row.of(IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
                     .mapToObj(matcher::group)
                     .toArray()));
+            matchBytes += matches.getLast().estimateHeapBytes();
+            ValueMeter.reserveBytes(matchBytes);
         }
         return matches;
     }
@@ -139,6 +149,7 @@ final class PatternFunctions {
         while (findNext(matcher, text)) {
             if (matcher.end() > start && matcher.start() < text.length()) {
                 parts.add(text.substring(start, matcher.start()));
+                ValueMeter.reserveElements(parts.size());
                 start = matcher.end();
             }
         }

@@ -2,12 +2,15 @@ package dev.tidemark.sql.function;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import com.google.common.collect.Iterables;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueErrors;
+import dev.tidemark.sql.value.ValueMeter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,8 +56,7 @@ final class StringFunctions {
         });
         registry.define(
                 "replace(text,text,text):text",
-                (String text, String from, String to) ->
-                        from.isEmpty() ? text : joinTexts(to, Splitter.on(from).splitToList(text)));
+                (String text, String from, String to) -> from.isEmpty() ? text : replaceText(text, from, to));
         registry.define("translate(text,text,text):text", StringFunctions::translateCharacters);
         registry.define("split_part(text,text,int4):text", StringFunctions::selectPart);
         defineSlicing(registry);
@@ -138,16 +140,27 @@ final class StringFunctions {
     }
 
     private static String collectCodePoints(IntStream codePoints) {
-        int[] array = codePoints.toArray();
-        return new String(array, 0, array.length);
+        StringBuilder result = new StringBuilder();
+        codePoints.forEachOrdered(result::appendCodePoint);
+        return result.toString();
+    }
+
+    private static String replaceText(String text, String from, String to) {
+        long matchCount = Iterables.size(Splitter.on(from).split(text)) - 1L;
+        Texts.checkLength(text.length() + matchCount * (to.length() - from.length()));
+        return Joiner.on(to).join(Splitter.on(from).split(text));
     }
 
     private static String capitalizeWords(String text) {
-        int[] codePoints = text.codePoints().toArray();
-        return collectCodePoints(IntStream.range(0, codePoints.length)
-                .map(index -> index > 0 && Character.isLetterOrDigit(codePoints[index - 1])
-                        ? Character.toLowerCase(codePoints[index])
-                        : Character.toUpperCase(codePoints[index])));
+        StringBuilder result = new StringBuilder(text.length());
+        for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
+            boolean continuesWord = index > 0 && Character.isLetterOrDigit(text.codePointBefore(index));
+            result.appendCodePoint(
+                    continuesWord
+                            ? Character.toLowerCase(text.codePointAt(index))
+                            : Character.toUpperCase(text.codePointAt(index)));
+        }
+        return result.toString();
     }
 
     private static String convertCodePoint(Long codePoint) {
@@ -164,6 +177,7 @@ final class StringFunctions {
     }
 
     private static String translateCharacters(String text, String from, String to) {
+        ValueMeter.reserveBytes(Integer.BYTES * ((long) from.length() + to.length()));
         int[] sources = from.codePoints().toArray();
         int[] targets = to.codePoints().toArray();
         Map<Integer, Integer> replacements = new HashMap<>();
@@ -179,10 +193,10 @@ final class StringFunctions {
         if (position == 0) {
             throw ValueErrors.createInvalidArgument("field position must not be zero");
         }
-        List<String> parts =
-                delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
-        long index = position > 0 ? position - 1 : parts.size() + position;
-        return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+        Iterable<String> parts =
+                delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).split(text);
+        long index = position > 0 ? position - 1 : Iterables.size(parts) + position;
+        return index < 0 ? "" : Iterables.get(parts, (int) index, "");
     }
 
     private static String trimCharacters(Arguments arguments, boolean trimsStart, boolean trimsEnd) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.base.CharMatcher;
 import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
@@ -33,9 +34,18 @@ public final class JsonText {
     private static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t";
     private static final String ESCAPE_LETTERS = "\"\\bfnrt";
 
+    private static final int MAX_UNMETERED_LENGTH = 16 << 10;
+
+    /** One of these precedes every key and every value but the outermost. */
+    private static final CharMatcher ELEMENT_SEPARATORS =
+            CharMatcher.anyOf(",:[{").precomputed();
+
     private JsonText() {}
 
     public static Json parseJson(String text) {
+        if (text.length() > MAX_UNMETERED_LENGTH) {
+            ValueMeter.reserveElements(ELEMENT_SEPARATORS.countIn(text));
+        }
         try (JsonParser parser = FACTORY.createParser(text)) {
             if (parser.nextToken() == null) {
                 throw createInvalidJson("The input string ended unexpectedly.");

@@ -43,13 +43,14 @@ public final class Texts {
         return CharMatcher.is(' ').trimTrailingFrom(text);
     }
 
-    /** Refuses a computed value of {@code length} characters or elements that is too large to send. */
+    /** Refuses a computed value of {@code length} characters or elements that is too large to send, and announces it to the {@link ValueMeter}. */
     public static void checkLength(long length) {
         if (length > Limits.MAX_MESSAGE_BYTES) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "requested length " + length + " exceeds the limit of " + Limits.MAX_MESSAGE_BYTES);
         }
+        ValueMeter.reserveBytes(length);
     }
 
     /** Returns {@code name} as SQL text, in double quotes only if it needs them. */

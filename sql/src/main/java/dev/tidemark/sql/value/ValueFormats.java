@@ -31,6 +31,8 @@ public final class ValueFormats {
     private static final int UUID_HALF_DIGITS = 16;
     private static final int MAX_NAME_LENGTH = 63;
 
+    private static final int MAX_UNMETERED_LENGTH = 16 << 10;
+
     private ValueFormats() {}
 
     /** Parses UTF-8 text. Integers and ISO timestamps are read without creating a string. */
@@ -57,9 +59,16 @@ public final class ValueFormats {
 
     /** {@code zone} applies to a {@code timestamptz} that names none. */
     public static Object parseText(String text, SqlType type, ZoneId zone) {
+        return text.length() > MAX_UNMETERED_LENGTH
+                ? ValueMeter.evaluate((input, inputType) -> parseValue(input, inputType, zone), text, type)
+                : parseValue(text, type, zone);
+    }
+
+    private static Object parseValue(String text, SqlType type, ZoneId zone) {
         if (type.isArray()) {
             SqlType elementType = type.toElementType();
-            return ArrayText.parseArray(text, element -> parseText(element, elementType, zone));
+            long[] sizeBytes = {0};
+return ArrayText.parseArray(text, element -> { Object value = parseValue(element, elementType, zone); sizeBytes[0] += Row.estimateValueBytes(value); ValueMeter.reserveBytes(sizeBytes[0]); return value; });
         }
         TypeKind kind = type.kind();
         Object value = switch (kind) {
