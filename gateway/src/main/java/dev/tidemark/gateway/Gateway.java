@@ -1,6 +1,7 @@
 package dev.tidemark.gateway;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.auth.ScramVerifier;
 import dev.tidemark.gateway.auth.UserDirectory;
@@ -162,7 +163,8 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void startSession(Channel channel) {
-        ClientConnection connection = new ClientConnection(channel);
+        ClientConnection connection =
+                new ClientConnection(channel, services.admission().memory().openContext(Cancellation::new, 0));
         channel.pipeline().addLast(connection);
         channels.add(channel);
         taskCount.incrementAndGet();

@@ -93,7 +93,7 @@ final class RecordingSource implements DataSource {
 
     /** Moves the working set to {@code timestamp} and returns the number of updates that it took. */
     long advanceTimestamp(long timestamp) {
-        long updateCount = workingSet.advanceTimestamp(remote, currentTimestamp, timestamp);
+        long updateCount = workingSet.advanceTimestamp(remote, currentTimestamp, timestamp, memory);
         currentTimestamp = timestamp;
         return updateCount;
     }

@@ -4,6 +4,7 @@ import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -96,8 +97,8 @@ public final class WorkingSet {
         }
     }
 
-    /** Applies the changes in {@code (afterTimestamp, timestamp]} and returns how many there were. */
-    long advanceTimestamp(DataSource source, long afterTimestamp, long timestamp) {
+    /** Applies the changes in {@code (afterTimestamp, timestamp]} and returns how many there were. They count in {@code memory}. */
+    long advanceTimestamp(DataSource source, long afterTimestamp, long timestamp, MemoryContext memory) {
         Map<Group, UpdateCursor> cursors = new LinkedHashMap<>();
         long updateCount = 0;
         try {
@@ -107,7 +108,7 @@ public final class WorkingSet {
                 }
             }
             for (Map.Entry<Group, UpdateCursor> entry : cursors.entrySet()) {
-                updateCount += entry.getKey().applyUpdates(entry.getValue());
+                updateCount += entry.getKey().applyUpdates(entry.getValue(), memory);
             }
         } finally {
             cursors.values().forEach(UpdateCursor::close);
@@ -117,7 +118,8 @@ public final class WorkingSet {
 
     /** Applies {@code changes} to the result of {@code spec}, which has been added. */
     public void applyChanges(ReadSpec spec, List<Update> changes) {
-        Objects.requireNonNull(groups.get(removeKeys(spec))).applyUpdates(UpdateCursor.of(changes));
+        Objects.requireNonNull(groups.get(removeKeys(spec)))
+                .applyUpdates(UpdateCursor.of(changes), MemoryContext.UNTRACKED);
     }
 
     /** Forgets the hints, so that the next evaluation reads current ones. */
@@ -193,9 +195,13 @@ public final class WorkingSet {
             return result;
         }
 
-        int applyUpdates(UpdateCursor cursor) {
+        int applyUpdates(UpdateCursor cursor, MemoryContext memory) {
             List<Update> changes = new ArrayList<>();
-            cursor.drain(changes::add);
+            cursor.drain(update -> {
+                // A retraction frees a row that was counted before.
+                memory.reserveBytes(update.diff() > 0 ? update.row().estimateHeapBytes() : 0);
+                changes.add(update);
+            });
             if (!changes.isEmpty()) {
                 splitByKey(changes).forEach((key, keyChanges) -> rowsByKey.merge(key, keyChanges, this::mergeChanges));
             }

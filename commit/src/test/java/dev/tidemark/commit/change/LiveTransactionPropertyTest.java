@@ -10,6 +10,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.FakeDatabase;
 import dev.tidemark.dataflow.PlanGenerator;
@@ -137,7 +138,8 @@ class LiveTransactionPropertyTest {
             generator.writeRows(database, 10, (_, _) -> false);
             Host sequencer = new Host(database, RequestLimits.DEFAULT, true);
             WorkingSet workingSet = WorkingSet.of(live.getCarriedReads());
-            workingSet.advanceTimestamp(sequencer, live.getTimestamp(), database.getTimestamp());
+            workingSet.advanceTimestamp(
+                    sequencer, live.getTimestamp(), database.getTimestamp(), MemoryContext.UNTRACKED);
             try (LiveTransaction folded = startTransaction(plan, sequencer, workingSet)) {
                 folded.evaluateStatements();
                 assertThat(getResult(folded)).isEqualTo(evaluateFromScratch());

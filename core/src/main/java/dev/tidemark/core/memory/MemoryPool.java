@@ -100,7 +100,7 @@ public final class MemoryPool {
     }
 
     /** Returns whether a small context may grow by {@code byteCount}. */
-    public boolean hasSmallRoomFor(long byteCount) {
+    private boolean hasSmallRoomFor(long byteCount) {
         return smallBytes.get() + byteCount <= capacityBytes - largeLimitBytes
                 || usedBytes.get() + byteCount <= capacityBytes;
     }

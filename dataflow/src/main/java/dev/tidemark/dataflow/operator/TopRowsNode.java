@@ -7,6 +7,7 @@ import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ record TopRowsNode(
     static final long MAX_LIMIT = 100_000;
 
     private static final int SLACK_GROWTH_FACTOR = 8;
+    private static final int MAX_HINT_VALUE_BYTES = 256;
 
     /** Stands for the next interval in {@link Operator#loadRows}. Operators on the way to the scan treat it as new keys. */
     private static final List<Row> NEXT_INTERVAL = List.of(Row.EMPTY);
@@ -135,13 +137,27 @@ record TopRowsNode(
         private @Nullable Row findCutoff(@Nullable Row after, int rowCount, long timestamp) {
             RowOrder comparator = new RowOrder(order);
             List<Row> hints = new ArrayList<>();
-            readTopRows(createInterval(after, null), rowCount, true, timestamp).drain(update -> {
-                if (after == null || comparator.compare(update.row(), after) > 0) {
-                    hints.add(update.row());
-                }
-            });
+            try (Execution memory = execution.createChild(false)) {
+                readTopRows(createInterval(after, null), rowCount, true, timestamp)
+                        .drain(update -> {
+                            if (after == null || comparator.compare(update.row(), after) > 0) {
+                                hints.add(removeWideValues(update.row()));
+                                memory.reserveBytes(hints.getLast().estimateHeapBytes());
+                            }
+                        });
+            }
             hints.sort(comparator);
             return hints.size() < rowCount ? null : hints.get(rowCount - 1);
+        }
+
+        /** A cutoff needs only its sort columns. Its other columns at most narrow a read further. */
+        private Row removeWideValues(Row row) {
+            @Nullable
+            Object[] values = Arrays.stream(row.getValues())
+                    .map(value -> Row.estimateValueBytes(value) > MAX_HINT_VALUE_BYTES ? null : value)
+                    .toArray();
+            order.forEach(key -> values[key.column()] = row.get(key.column()));
+            return Row.of(values);
         }
 
         private UpdateCursor readTopRows(ReadSpec spec, long rowCount, boolean isHint, long timestamp) {

@@ -7,6 +7,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.gateway.admission.MemoryAccount;
 import dev.tidemark.gateway.monitor.SessionActivity;
@@ -16,6 +17,7 @@ import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.FrontendMessage.Signal;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.sql.copy.CopyReader;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -31,6 +33,12 @@ final class CopyInput implements ClientInput {
     private static final int MAX_PREFETCH_BYTES = 4 << 20;
     private static final int CHUNK_OVERHEAD_BYTES = 32;
 
+    /** One message can hold millions of rows, so it is parsed in slices. */
+    private static final int SLICE_BYTES = 64 << 10;
+
+    /** The parser's buffer grows by doubling, and the row that it holds is then decoded. */
+    private static final int HEAP_BYTES_PER_ROW_BYTE = 3;
+
     private final MessageReader reader;
     private final CopyReader format;
     private final Runnable interruptCheck;
@@ -38,8 +46,12 @@ final class CopyInput implements ClientInput {
     private final @Nullable Hasher hasher;
     private @Nullable HashCode dataHash;
     private boolean skipped;
+
     private boolean complete;
     private boolean finished;
+    private MemoryContext parserMemory = MemoryContext.UNTRACKED;
+    private ByteBuffer unparsed = ByteBuffer.allocate(0);
+    private int partialRowBytes;
 
     /** {@code mayHaveRequestId} is whether the COPY may need {@link #getDataHash}, which costs time for every byte. */
     CopyInput(MessageReader reader, CopyReader format, SessionActivity activity, boolean mayHaveRequestId) {
@@ -51,6 +63,7 @@ final class CopyInput implements ClientInput {
 
     /** Receives data until its end or the prefetch limit, and returns its size. The caller accounts for it from then on. */
     long prefetchData(MemoryAccount memory) {
+        parserMemory = memory.getContext().createChild();
         long reservedBytes = 0;
         try {
             for (byte[] chunk; reservedBytes < MAX_PREFETCH_BYTES && (chunk = receiveChunk()) != null; ) {
@@ -96,19 +109,37 @@ final class CopyInput implements ClientInput {
         UpdateBatch batch = new UpdateBatch(1);
         Consumer<Row> collector = row -> batch.add(new Update(row, 1));
         while (!finished && !batch.isFull()) {
-            byte[] chunk = chunks.isEmpty() ? receiveChunk() : chunks.remove();
-            if (chunk == null) {
+            if (unparsed.hasRemaining()) {
+                int rowCount = batch.size();
+                parseSlice(collector);
+                partialRowBytes = batch.size() > rowCount ? 0 : partialRowBytes;
+            } else if ((chunks.isEmpty() ? receiveChunk() : chunks.remove()) instanceof byte[] chunk) {
+                unparsed = ByteBuffer.wrap(chunk);
+            } else {
                 format.finishInput(collector);
                 finished = true;
-            } else {
-                format.readChunk(chunk, 0, chunk.length, collector);
+                parserMemory.close();
             }
         }
         return batch;
     }
 
+    /** Slices grow with an incomplete row, because the parser reads that row again for each. */
+    private void parseSlice(Consumer<Row> collector) {
+        int length = Math.min(unparsed.remaining(), Math.max(SLICE_BYTES, partialRowBytes / 4));
+        partialRowBytes += length;
+        long missingBytes =
+                (long) HEAP_BYTES_PER_ROW_BYTE * (partialRowBytes - SLICE_BYTES) - parserMemory.getUsedBytes();
+        if (missingBytes > 0) {
+            parserMemory.acquireBytes(missingBytes);
+        }
+        format.readChunk(unparsed.array(), unparsed.position(), length, collector);
+        unparsed.position(unparsed.position() + length);
+    }
+
     @Override
     public void close() {
+        parserMemory.close();
         chunks.clear();
     }
 

@@ -1,8 +1,10 @@
 package dev.tidemark.gateway.session;
 
+import com.google.common.primitives.Ints;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.session.StatementExecutor.Position;
 import dev.tidemark.gateway.transaction.SessionResources;
@@ -15,11 +17,13 @@ import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.gateway.wire.MessageWriter.Signal;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.statement.Planner;
 import dev.tidemark.sql.syntax.SessionCommand;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +132,7 @@ final class QueryProtocol {
     /** The portal of an SQL EXECUTE is that of the statement that it names. */
     private Portal createPortal(PreparedStatement statement, Row parameters, Formats formats, int inputBytes) {
         if (!(statement.getLastPlan().parsed().node() instanceof SessionCommand.Execute execute)) {
-            return new Portal(statement, parameters, formats, inputBytes);
+            return new Portal(statement, parameters, formats, measureInput(parameters, inputBytes));
         }
         PreparedStatement named = resolveExecute(statement);
         preparer.revalidatePlan(named);
@@ -137,10 +141,15 @@ final class QueryProtocol {
                 SessionActivity.getNowMicros(),
                 ThreadLocalRandom.current().nextLong(),
                 resources.settings().captureValues());
-        Evaluator[] arguments =
-                ExpressionCompiler.compileAll(planner.bindArguments(execute, named.getParameterTypes()));
-        Row values = Row.of(ExpressionCompiler.evaluateAll(arguments, Row.EMPTY, context));
-        return new Portal(named, values, formats, Math.toIntExact(inputBytes + statement.getRetainedBytes()));
+        Evaluator arguments = ExpressionCompiler.compile(
+                new Expression.Tuple(planner.bindArguments(execute, named.getParameterTypes()), SqlType.RECORD));
+        Row values = (Row) Objects.requireNonNull(arguments.evaluate(Row.EMPTY, context));
+        return new Portal(named, values, formats, measureInput(values, inputBytes + statement.getRetainedBytes()));
+    }
+
+    /** An array takes several times the size of its message. The portal and the queued statement share it, and count half each. */
+    private static int measureInput(Row parameters, long messageBytes) {
+        return Ints.saturatedCast(Math.max(messageBytes, parameters.estimateHeapBytes() / 2));
     }
 
     private PreparedStatement resolveExecute(PreparedStatement statement) {

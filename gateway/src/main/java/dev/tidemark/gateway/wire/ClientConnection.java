@@ -2,6 +2,7 @@ package dev.tidemark.gateway.wire;
 
 import com.google.common.primitives.Bytes;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.memory.MemoryContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -33,10 +34,14 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** The socket is not read while this many bytes wait for the session. */
     private static final int MAX_QUEUED_INPUT_BYTES = 128 << 10;
 
+    /** The same limit while the gateway's memory is scarce. */
+    private static final int MAX_SCARCE_INPUT_BYTES = 8 << 10;
+
     /** How long a closing connection waits for a client that does not read its last messages. */
     private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
 
     private final Channel channel;
+    private final MemoryContext memory;
     private final Queue<byte[]> chunks = new ConcurrentLinkedQueue<>();
 
     /** Confined to the event loop. */
@@ -45,9 +50,13 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final AtomicInteger queuedBytes = new AtomicInteger();
     private volatile @Nullable Thread waitingThread;
     private volatile boolean closed;
+    private volatile boolean readingSuspended;
 
-    public ClientConnection(Channel channel) {
+    /** The input that waits for the session counts in {@code memory}, which the connection closes. */
+    public ClientConnection(Channel channel, MemoryContext memory) {
         this.channel = channel;
+        this.memory = memory;
+        addCloseListener(memory::close);
     }
 
     @Override
@@ -55,10 +64,21 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         ByteBuf buffer = (ByteBuf) message;
         byte[] chunk = ByteBufUtil.getBytes(buffer);
         buffer.release();
-        if (queuedBytes.addAndGet(chunk.length) > MAX_QUEUED_INPUT_BYTES) {
-            channel.config().setAutoRead(false);
-        }
+        queuedBytes.addAndGet(chunk.length);
+        memory.addBytes(chunk.length);
+        updateAutoRead();
         receivedChunks.add(chunk);
+    }
+
+    /** Runs on the event loop. */
+    private void updateAutoRead() {
+        int byteCount = queuedBytes.get();
+        boolean isFull =
+                byteCount > MAX_QUEUED_INPUT_BYTES || (byteCount > MAX_SCARCE_INPUT_BYTES && memory.isScarce());
+        if (isFull != readingSuspended) {
+            readingSuspended = isFull;
+            channel.config().setAutoRead(!isFull);
+        }
     }
 
     /** Passes on the reads of one poll together, because a session that runs out of input starts a replication round. */
@@ -92,10 +112,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     byte @Nullable [] pollChunk() {
         byte[] chunk = chunks.poll();
         if (chunk != null) {
-            int remainingBytes = queuedBytes.addAndGet(-chunk.length);
-            if (remainingBytes <= MAX_QUEUED_INPUT_BYTES && remainingBytes + chunk.length > MAX_QUEUED_INPUT_BYTES) {
-                channel.eventLoop()
-                        .execute(() -> channel.config().setAutoRead(queuedBytes.get() <= MAX_QUEUED_INPUT_BYTES));
+            queuedBytes.addAndGet(-chunk.length);
+            memory.addBytes(-chunk.length);
+            if (readingSuspended) {
+                channel.eventLoop().execute(this::updateAutoRead);
             }
         }
         return chunk;

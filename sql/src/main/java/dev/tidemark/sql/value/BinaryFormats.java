@@ -38,7 +38,7 @@ final class BinaryFormats {
     static Object parseValue(ByteBuffer input, SqlType type) {
         try {
             Object value = type.isArray()
-                    ? readArray(input, type.toElementType())
+                    ? ValueMeter.evaluate(BinaryFormats::readArray, input, type.toElementType())
                     : TypeModifiers.applyModifiers(readScalar(input, type.kind()), type, false);
             checkFormat(!input.hasRemaining(), type);
             return value;
@@ -144,6 +144,7 @@ final class BinaryFormats {
             throw ArrayText.createUnsupportedShape();
         }
         checkFormat(elementCount >= 0 && elementCount <= input.remaining() / Integer.BYTES, elementType.toArrayType());
+        ValueMeter.reserveBytes(input.remaining() + elementCount * Row.estimateValueBytes(null));
         @Nullable Object[] elements = new Object[elementCount];
         for (int index = 0; index < elementCount; index++) {
             int length = input.getInt();

@@ -68,7 +68,12 @@ public final class ValueFormats {
         if (type.isArray()) {
             SqlType elementType = type.toElementType();
             long[] sizeBytes = {0};
-return ArrayText.parseArray(text, element -> { Object value = parseValue(element, elementType, zone); sizeBytes[0] += Row.estimateValueBytes(value); ValueMeter.reserveBytes(sizeBytes[0]); return value; });
+            return ArrayText.parseArray(text, element -> {
+                Object value = parseValue(element, elementType, zone);
+                sizeBytes[0] += Row.estimateValueBytes(value);
+                ValueMeter.reserveBytes(sizeBytes[0]);
+                return value;
+            });
         }
         TypeKind kind = type.kind();
         Object value = switch (kind) {
