@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes that one piece of work holds. A root context belongs to a transaction, a stream or a session, and a child to a
  * part of it with a shorter life. Closing a context releases its bytes and those of its children, and turns later changes into
- * no-ops. Any thread may call any method.
+ * no-ops. Any thread may use it.
  */
 public final class MemoryContext implements AutoCloseable {
     /** Counts nothing and never refuses, for work whose size is bounded otherwise. */
@@ -77,10 +77,10 @@ public final class MemoryContext implements AutoCloseable {
         return client == null || client.hasRoomFor(getRoot().getUsedBytes(), byteCount);
     }
 
-    /** Throws 53000 unless this work may keep its memory for as long as its client is idle. */
+    /** Throws 53000 unless this work may keep its memory for as long as its client is idle. Only its own thread may call it. */
     public void checkRetention() {
         if (client != null) {
-            client.checkRetention(getRoot().getUsedBytes());
+            client.retainBytes(getRoot().getUsedBytes());
         }
     }
 
@@ -97,7 +97,7 @@ public final class MemoryContext implements AutoCloseable {
                 propagateChange(client, previousBytes, 0);
             }
             if (parent == null) {
-                client.releasePriority();
+                client.releaseClaims();
             }
         }
     }

@@ -60,6 +60,10 @@ public final class MemoryPool {
     /** The usage above which only small contexts grow. */
     private final long largeLimitBytes;
 
+    /** The most that large work may keep while its clients are idle. */
+    private final long maxIdleBytes;
+
+    private final AtomicLong idleBytes = new AtomicLong();
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong smallBytes = new AtomicLong();
     private final AtomicLong sequence = new AtomicLong();
@@ -74,6 +78,7 @@ public final class MemoryPool {
     public MemoryPool(long capacityBytes) {
         this.capacityBytes = capacityBytes;
         scarceBytes = capacityBytes / 2;
+        maxIdleBytes = capacityBytes / 2;
         overloadBytes = capacityBytes / 4 * 3;
         largeLimitBytes = capacityBytes / 8 * 7;
     }
@@ -178,6 +183,8 @@ public final class MemoryPool {
         /** The position of the first wait among those of all clients, or 0. */
         private volatile long age;
 
+        private long retainedBytes;
+
         private Client(Supplier<Cancellation> cancellation, long maxWaitNanos) {
             this.cancellation = cancellation;
             this.maxWaitNanos = maxWaitNanos;
@@ -206,11 +213,24 @@ public final class MemoryPool {
                     || usedBytes.get() + byteCount <= (hasPriority() ? overloadBytes : scarceBytes);
         }
 
-        void checkRetention(long heldBytes) {
-            if (heldBytes >= GRANULE_BYTES
-                    && usedBytes.get() > largeLimitBytes
-                    && (heldBytes > SMALL_BYTES || smallBytes.get() > (capacityBytes - largeLimitBytes) / 2)) {
-                throw createRefusal();
+        /** Only the thread of the work calls this and {@link #releaseClaims}. */
+        void retainBytes(long heldBytes) {
+            long ownBytes = roundToGranule(heldBytes);
+            if (ownBytes > retainedBytes) {
+                long otherBytes = idleBytes.get() - retainedBytes;
+                long limitBytes = ownBytes > SMALL_BYTES ? maxIdleBytes : overloadBytes;
+                // One large transaction may exceed the limit, unless the others hold much.
+                if (otherBytes + ownBytes > limitBytes && otherBytes > maxIdleBytes / 2) {
+                    throw createRefusal();
+                }
+            }
+            setRetainedBytes(ownBytes);
+        }
+
+        private void setRetainedBytes(long byteCount) {
+            if (byteCount != retainedBytes) {
+                idleBytes.addAndGet(byteCount - retainedBytes);
+                retainedBytes = byteCount;
             }
         }
 
@@ -240,7 +260,9 @@ public final class MemoryPool {
             }
         }
 
-        void releasePriority() {
+        /** Gives up priority and the share for idle work. */
+        void releaseClaims() {
+            setRetainedBytes(0);
             Priority current = age == 0 ? null : priority.get();
             if (current != null && current.holder() == this && priority.compareAndSet(current, null)) {
                 wakeFirstWaiter();

@@ -3,11 +3,13 @@ package dev.tidemark.dataflow.sort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Streams;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.FakeDatabase;
@@ -17,6 +19,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -64,6 +68,22 @@ class SpillStoreTest {
             }
         }
         assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    /** One block of each of these 60 runs would not fit the pool. */
+    @Test
+    void wideRowsAreMergedInSeveralPasses() {
+        MemoryContext memory = new MemoryPool(12 << 20).openContext(Cancellation::new, 0);
+        try (SpillStore store = new SpillStore(
+                new DataflowLimits(memory, FakeDatabase.EXECUTORS, 1, 1, 1, 1, 1, 1 << 20), new Cancellation())) {
+            String padding = "x".repeat(1 << 20);
+            LongStream.range(0, 60)
+                    .map(index -> index * 37 % 60)
+                    .forEach(key -> store.add(KeyCodec.encodeRow(Row.of(key)), Row.of(key, padding), 1));
+            assertThat(Streams.stream(store.findRows(Bytes.EMPTY).iterateUpdates())
+                            .map(update -> update.row().getLong(0)))
+                    .isEqualTo(LongStream.range(0, 60).boxed().toList());
+        }
     }
 
     private void assertRows(SpillStore store, Bytes prefix) {

@@ -42,8 +42,11 @@ import org.jspecify.annotations.Nullable;
  * discarded on arrival. The call then reads one page at a time, and acquires the memory before it asks.
  */
 final class WorkerCall implements AutoCloseable {
-    /** The size of the pages that are requested ahead, if they are like the last one. */
-    private static final long MAX_READ_AHEAD_BYTES = 48 << 20;
+    /** How many pages are requested ahead. A page is wide if a single row has taken it far past its limit. */
+    private static final int MAX_NARROW_PAGE_COUNT = 64;
+
+    private static final int MAX_WIDE_PAGE_COUNT = 2;
+    private static final long MAX_NARROW_PAGE_BYTES = 3 << 20;
 
     /** A smaller page is always accepted, so that no shortage fails the look-up of an outcome. */
     private static final long MIN_DISCARDED_BYTES = 16 << 10;
@@ -147,7 +150,8 @@ final class WorkerCall implements AutoCloseable {
     private void requestPagesAhead() {
         List<Page> nextPages = new ArrayList<>();
         while (!queuedCursors.isEmpty()
-                && pages.size() * expectedPageBytes < MAX_READ_AHEAD_BYTES
+                && pages.size()
+                        < (expectedPageBytes > MAX_NARROW_PAGE_BYTES ? MAX_WIDE_PAGE_COUNT : MAX_NARROW_PAGE_COUNT)
                 && memory.hasRoomFor((pages.size() + 1) * expectedPageBytes)) {
             Page page = new Page(queuedCursors.remove());
             pages.put(page.cursor.partition(), page);

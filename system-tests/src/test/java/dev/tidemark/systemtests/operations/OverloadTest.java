@@ -263,7 +263,8 @@ class OverloadTest {
                 Thread.sleep(10);
             } while (running.get());
         }
-        System.out.printf("Node %d: %d point writes, the slowest in %d ms%n", nodeId, writeCount, maxNanos / 1_000_000);
+        System.out.println(
+                "Node %d: %d point writes, the slowest in %d ms".formatted(nodeId, writeCount, maxNanos / 1_000_000));
         return writeCount;
     }
 }

@@ -1,0 +1,116 @@
+package dev.tidemark.core.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MemoryPoolTest {
+    private static final long MEBIBYTE = 1 << 20;
+    private static final long CAPACITY_BYTES = 64 * MEBIBYTE;
+    private static final long LARGE_LIMIT_BYTES = 56 * MEBIBYTE;
+    private static final long LONG_WAIT_MILLIS = 120_000;
+
+    private final MemoryPool pool = new MemoryPool(CAPACITY_BYTES);
+
+    private MemoryContext openContext(long maxWaitMillis) {
+        return pool.openContext(Cancellation::new, maxWaitMillis);
+    }
+
+    private static void assertFails(SqlState expected, Runnable action) {
+        assertThatThrownBy(action::run)
+                .isInstanceOfSatisfying(
+                        SqlException.class, e -> assertThat(e.getState()).isEqualTo(expected));
+    }
+
+    @Test
+    void largeWorkCannotTakeTheShareOfSmallWork() {
+        openContext(0).reserveBytes(LARGE_LIMIT_BYTES);
+        assertFails(SqlState.INSUFFICIENT_RESOURCES, () -> openContext(0).acquireBytes(MEBIBYTE));
+        openContext(0).addBytes(CAPACITY_BYTES);
+        for (int index = 0; index < 32; index++) {
+            openContext(0).acquireBytes(MemoryPool.SMALL_BYTES);
+        }
+        assertFails(SqlState.INSUFFICIENT_RESOURCES, () -> openContext(0).acquireBytes(MemoryPool.SMALL_BYTES));
+        MemoryContext point = openContext(0);
+        point.acquireBytes(MemoryPool.GUARANTEED_BYTES);
+        assertThat(point.getUsedBytes()).isEqualTo(MemoryPool.GUARANTEED_BYTES);
+    }
+
+    @Test
+    void workThatCanNeverFitFailsWithoutWaiting() {
+        assertFails(SqlState.OUT_OF_MEMORY, () -> openContext(LONG_WAIT_MILLIS).acquireBytes(LARGE_LIMIT_BYTES + 1));
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void idleWorkLeavesRoomForRunningWork() {
+        MemoryContext first = openContext(0);
+        first.addBytes(40 * MEBIBYTE);
+        first.checkRetention();
+        MemoryContext second = openContext(0);
+        second.reserveBytes(MEBIBYTE);
+        assertFails(SqlState.INSUFFICIENT_RESOURCES, second::checkRetention);
+        first.close();
+        second.checkRetention();
+    }
+
+    @Test
+    void cancellationEndsAWait() {
+        openContext(0).addBytes(LARGE_LIMIT_BYTES);
+        Cancellation cancellation = new Cancellation();
+        cancellation.cancel(SqlError.of(SqlState.QUERY_CANCELED, "cancelled"));
+        assertFails(
+                SqlState.QUERY_CANCELED,
+                () -> pool.openContext(() -> cancellation, LONG_WAIT_MILLIS).acquireBytes(MEBIBYTE));
+        assertThat(pool.getWaiterCount()).isZero();
+    }
+
+    @Test
+    void closingReleasesChildrenAndIgnoresTheirLaterChanges() {
+        MemoryContext root = openContext(0);
+        MemoryContext child = root.createChild();
+        child.createChild().addBytes(MEBIBYTE);
+        assertThat(pool.getUsedBytes()).isEqualTo(MEBIBYTE);
+        root.close();
+        child.addBytes(3 * MEBIBYTE);
+        child.close();
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    /** Together they need several times the pool, and each waits while it holds memory. */
+    @Test
+    void growingContextsDoNotDeadlockAndStayWithinTheLimit() {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<Boolean>> runs = IntStream.range(0, 100)
+                    .mapToObj(seed -> CompletableFuture.supplyAsync(() -> tryGrowing(new Random(seed)), threads))
+                    .toList();
+            assertThat(runs.stream().map(CompletableFuture::join)).contains(true);
+        }
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    private boolean tryGrowing(Random random) {
+        try (MemoryContext context = openContext(LONG_WAIT_MILLIS)) {
+            for (int stepCount = random.nextInt(20); stepCount >= 0; stepCount--) {
+                context.acquireBytes(300_000 + random.nextInt(200_000));
+                assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
+                Thread.yield();
+            }
+            return true;
+        } catch (SqlException e) {
+            assertThat(e.getState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+            return false;
+        }
+    }
+}

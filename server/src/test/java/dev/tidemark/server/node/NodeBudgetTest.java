@@ -1,0 +1,25 @@
+package dev.tidemark.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import dev.tidemark.commit.cluster.Topology.Role;
+import java.util.EnumSet;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NodeBudgetTest {
+    @ParameterizedTest
+    @ValueSource(longs = {1L << 28, 1L << 30, 24L << 30})
+    void sharesLeaveASixthOfTheHeapAndGoOnlyToTheRolesOfTheNode(long heapBytes) {
+        for (Set<Role> roles : Sets.powerSet(EnumSet.allOf(Role.class))) {
+            NodeBudget budget = NodeBudget.divide(heapBytes, 4, roles);
+            assertThat(budget.gatewayBytes() + budget.workerBytes() + budget.logBytes() + budget.sequencerBytes())
+                    .isLessThanOrEqualTo(heapBytes / 6 * 5);
+            assertThat(budget.gatewayBytes() > 0).isEqualTo(roles.contains(Role.GATEWAY));
+            assertThat(budget.workerBytes() > 0).isEqualTo(roles.contains(Role.WORKER));
+            assertThat(budget.logBytes() > 0).isEqualTo(roles.contains(Role.LOG));
+        }
+    }
+}
