@@ -26,6 +26,7 @@ import dev.tidemark.gateway.coordinator.ClusterSource;
 import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.coordinator.HistoryHold;
+import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.OutcomeStore;
 import dev.tidemark.gateway.coordinator.Progress;
 import dev.tidemark.gateway.coordinator.Statement;
@@ -335,6 +336,9 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
 
         @Override
         public void enableAtomicMode() {}
+
+        @Override
+        public void lockRows(LockingClauses clauses, Cancellation cancellation) {}
 
         @Override
         public void endBufferedTransaction(TransactionId id) {

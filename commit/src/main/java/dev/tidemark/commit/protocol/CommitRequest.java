@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param plans those plans of the statements that the sequencer may not have yet
  * @param error the error of the last statement at {@code readTimestamp}, if it fails
  * @param newCatalog the catalog that takes effect with the last transaction
+ * @param locks present if the first transaction made a locking read
  */
 public record CommitRequest(
         long readTimestamp,
@@ -35,7 +36,8 @@ public record CommitRequest(
         List<TransactionEnd> transactions,
         @Nullable StageCommit stage,
         @Nullable Catalog newCatalog,
-        @Nullable ReservationRequest reservation)
+        @Nullable ReservationRequest reservation,
+        @Nullable RowLocks locks)
         implements SequencerRequest {
 
     /**

@@ -7,6 +7,7 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
+import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -46,6 +47,7 @@ public final class Sequencer {
     private final PlanRegistry plans = new PlanRegistry();
     private final Reservations reservations = new Reservations();
     private final StageTurns turns;
+    private final LockHistory locks;
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
     private List<Pending<CommitRequest>> deferredCommits = new ArrayList<>();
     private boolean reservationEnded;
@@ -67,6 +69,7 @@ public final class Sequencer {
         ledger = new Ledger(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
         folder = new Folder(tail, plans, contention);
         turns = new StageTurns(clock);
+        locks = new LockHistory(state.lastTimestamp());
         lastDecayMicros = clock.getMonotonicMicros();
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
     }
@@ -185,6 +188,9 @@ public final class Sequencer {
                 return new SequencerResponse.Refused(refusal);
             }
         }
+        if (request.locks() != null && locks.hasConflict(request.locks())) {
+            return new SequencerResponse.Refused(RowLocks.CONFLICT);
+        }
         CommitRequest.StageCommit stage = request.stage();
         if (stage == null) {
             return null;
@@ -200,6 +206,9 @@ public final class Sequencer {
         }
         List<Long> timestamps = ledger.appendTransactions(request, result);
         metrics.transactions().increment(timestamps.size());
+        if (request.locks() != null && !timestamps.isEmpty()) {
+            locks.recordCommit(request.locks(), timestamps.getFirst());
+        }
         SequencerResponse.Folded folded = null;
         if (result.foldedUpdateCount() > 0) {
             metrics.folds().increment();

@@ -210,7 +210,8 @@ final class SequencerFixture implements SequencerClock {
                             .toList()),
                     stage,
                     null,
-                    reservation));
+                    reservation,
+                    null));
         }
     }
 }

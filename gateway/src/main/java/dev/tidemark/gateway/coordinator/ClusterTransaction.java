@@ -17,6 +17,7 @@ import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class ClusterTransaction implements Transaction {
     private final IntList writeIndexes = new IntArrayList(0);
 
     private boolean atomic;
+    private @Nullable LockSet locks;
     /** Why the earlier queries cannot be validated. The transaction can go on reading, but cannot commit a write. */
     private @Nullable SqlError validationError;
     /** Holds the snapshot for open cursors, which may outlive the workspace. */
@@ -196,6 +198,28 @@ final class ClusterTransaction implements Transaction {
     }
 
     @Override
+    public void lockRows(LockingClauses clauses, Cancellation cancellation) {
+        beginCall(cancellation);
+        Workspace current = openWorkspace();
+        Catalog catalog = current.getLive().getCatalog();
+        LockSet lockSet = locks == null ? new LockSet() : locks;
+        locks = lockSet;
+        if (bufferedSteps.isEmpty()) {
+            // A commit needs a statement, and a streamed query is none.
+            removeUnanswered(current);
+            undoStatements(current, 0);
+        }
+        for (LockingClauses.Read read : clauses.planReads(catalog)) {
+            TableDefinition table = catalog.getTable(read.tableId());
+            if (read.rows() == null) {
+                lockSet.addTable(table.id());
+            } else {
+                executeQuery(read.rows(), cancellation).drain(update -> lockSet.addRow(table, update.row()));
+            }
+        }
+    }
+
+    @Override
     public void endBufferedTransaction(TransactionId id) {
         bufferedSteps.add(new Step(bufferedSteps.removeLast().statement(), id, false));
     }
@@ -248,7 +272,7 @@ final class ClusterTransaction implements Transaction {
     @Override
     public CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation) {
         beginCall(cancellation);
-        if (bufferedSteps.isEmpty() && steps.isEmpty()) {
+        if (bufferedSteps.isEmpty() && steps.isEmpty() && validationError == null) {
             return new CommitReport(
                     List.of(), 0, List.of(), null, 0, state.getProgress().statistics());
         }
@@ -258,6 +282,9 @@ final class ClusterTransaction implements Transaction {
         }
         if (started != null) {
             removeUnanswered(started);
+        }
+        if (started != null && locks != null && !locks.isEmpty()) {
+            started.setLocks(locks.toRowLocks(getReadTimestamp()));
         }
         workspace = null;
         List<Step> allSteps = new ArrayList<>(bufferedSteps);

@@ -75,7 +75,8 @@ final class RequestBuilder {
                 CommitRequest.TransactionEnd.encode(boundaries),
                 live.isStaged() ? workspace.openStage().createCommit() : null,
                 newCatalog,
-                reservation);
+                reservation,
+                workspace.getLocks());
     }
 
     /** Returns whether the sequencer can correct the change set from the new updates alone, once it is staged. */

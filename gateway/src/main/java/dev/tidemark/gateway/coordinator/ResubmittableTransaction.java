@@ -116,6 +116,11 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     @Override
+    public void lockRows(LockingClauses clauses, Cancellation cancellation) {
+        delegate.lockRows(clauses, cancellation);
+    }
+
+    @Override
     public void endBufferedTransaction(TransactionId id) {
         if (replay == null) {
             sent.endTransaction(id);

@@ -42,6 +42,12 @@ public interface Transaction extends AutoCloseable {
     /** Reads in one round what {@code statements} will certainly read, before the caller runs each of them in order. */
     void prefetchKeys(List<Statement> statements, Cancellation cancellation);
 
+    /**
+     * Locks the rows that the locking clauses of the next statement cover. Nothing waits: the commit fails with 40001 if one of
+     * them has changed, or if a transaction that locked one of them has committed since the snapshot.
+     */
+    void lockRows(LockingClauses clauses, Cancellation cancellation);
+
     /** Makes the commit report a key that another transaction took from a buffered blind write as 40001, instead of 23505. */
     void enableAtomicMode();
 

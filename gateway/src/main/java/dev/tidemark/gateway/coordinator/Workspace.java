@@ -11,6 +11,7 @@ import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TransactionHost;
 import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
@@ -52,6 +53,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private final DataflowLimits limits;
     private volatile @Nullable Stage stage;
     private boolean stageCommitted;
+    private @Nullable RowLocks locks;
 
     /** Ends an evaluation whose plans a catalog change has invalidated. */
     static final class PlanChangedException extends RuntimeException {
@@ -169,6 +171,15 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     void markStageCommitted() {
         stageCommitted = true;
+    }
+
+    void setLocks(RowLocks newLocks) {
+        locks = newLocks;
+    }
+
+    @Nullable
+    RowLocks getLocks() {
+        return locks;
     }
 
     @Override

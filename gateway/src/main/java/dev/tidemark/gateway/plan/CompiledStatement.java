@@ -10,12 +10,14 @@ import dev.tidemark.sql.statement.PlannedStatement;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A statement with all the work done that does not depend on its parameters. It is immutable, so sessions may share it.
  *
  * @param executables the plans that the coordinator runs: several for TRUNCATE, none for DDL and session commands
+ * @param lockExecutables for each of {@link PlannedStatement#locks}, the query of its rows, if it has one
  * @param localQuery present if the gateway can evaluate the statement by itself
  * @param settingChanges the name, value and locality of each {@code set_config} call
  */
@@ -24,20 +26,25 @@ public record CompiledStatement(
         PlannedStatement planned,
         long catalogVersion,
         List<ExecutablePlan> executables,
+        List<Optional<ExecutablePlan>> lockExecutables,
         @Nullable LocalQuery localQuery,
         List<Evaluator[]> settingChanges) {
     static CompiledStatement compile(ParsedStatement parsed, PlannedStatement planned, Catalog catalog) {
         List<ExecutablePlan> executables = listPlans(planned.action()).stream()
                 .map(plan -> ExecutablePlan.compile(plan, catalog))
                 .toList();
+        List<Optional<ExecutablePlan>> locks = planned.locks().stream()
+                .map(lock -> Optional.ofNullable(lock.rows()).map(rows -> ExecutablePlan.compile(rows, catalog)))
+                .toList();
         if (!(planned.action() instanceof Action.Query query)) {
-            return new CompiledStatement(parsed, planned, catalog.version(), executables, null, List.of());
+            return new CompiledStatement(parsed, planned, catalog.version(), executables, locks, null, List.of());
         }
         List<Evaluator[]> settingChanges = query.settingChanges().stream()
                 .map(change -> ExpressionCompiler.compileAll(List.of(change.name(), change.value(), change.local())))
                 .toList();
         LocalQuery localQuery = query.asOf() == null ? LocalQuery.tryCompile(query.plan()) : null;
-        return new CompiledStatement(parsed, planned, catalog.version(), executables, localQuery, settingChanges);
+        return new CompiledStatement(
+                parsed, planned, catalog.version(), executables, locks, localQuery, settingChanges);
     }
 
     private static List<? extends StatementPlan> listPlans(Action action) {

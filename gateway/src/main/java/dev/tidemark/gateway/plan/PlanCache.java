@@ -74,7 +74,13 @@ public final class PlanCache {
         if (parsed.node() instanceof SessionCommand command) {
             // These have no plan to share, and each SET of a request id has a new text.
             return new CompiledStatement(
-                    parsed, planCommand(command, declaredTypes), catalog.version(), List.of(), null, List.of());
+                    parsed,
+                    planCommand(command, declaredTypes),
+                    catalog.version(),
+                    List.of(),
+                    List.of(),
+                    null,
+                    List.of());
         }
         Key key = new Key(parsed.text(), declaredTypes, catalog.version());
         CompiledStatement cached = plans.getIfPresent(key);

@@ -59,9 +59,18 @@ final class AccessControl {
             checkRole(statement, services.coordinator().refreshCatalog(activity.getCancellation()));
         }
         if (readOnlyTransaction && requiredRole != Role.READ_ONLY) {
-            throw new SqlException(
-                    SqlState.READ_ONLY_SQL_TRANSACTION,
-                    "cannot execute " + getCommandName(statement) + " in a read-only transaction");
+            throw createReadOnlyRefusal(getCommandName(statement));
+        }
+    }
+
+    /** A locking read can abort other transactions, so it needs what a write needs. */
+    void checkLockingRead(boolean readOnlyTransaction) {
+        if (getRole() == Role.READ_ONLY
+                && getRole(services.coordinator().refreshCatalog(activity.getCancellation())) == Role.READ_ONLY) {
+            throw createDenial("SELECT FOR UPDATE", Role.READ_WRITE);
+        }
+        if (readOnlyTransaction) {
+            throw createReadOnlyRefusal("SELECT FOR UPDATE");
         }
     }
 
@@ -69,13 +78,7 @@ final class AccessControl {
     void checkRole(CompiledStatement statement, Catalog catalog) {
         Role requiredRole = getRequiredRole(statement);
         if (getRole(catalog).compareTo(requiredRole) < 0) {
-            throw new SqlException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "permission denied: %s needs %s, and user \"%s\" is not one"
-                            .formatted(
-                                    getCommandName(statement),
-                                    requiredRole == Role.ADMINISTRATOR ? "an administrator" : "a read-write user",
-                                    activity.getUserName()));
+            throw createDenial(getCommandName(statement), requiredRole);
         }
     }
 
@@ -91,6 +94,21 @@ final class AccessControl {
                     return batch;
                 },
                 subscription::close);
+    }
+
+    private SqlException createDenial(String commandName, Role requiredRole) {
+        return new SqlException(
+                SqlState.INSUFFICIENT_PRIVILEGE,
+                "permission denied: %s needs %s, and user \"%s\" is not one"
+                        .formatted(
+                                commandName,
+                                requiredRole == Role.ADMINISTRATOR ? "an administrator" : "a read-write user",
+                                activity.getUserName()));
+    }
+
+    private static SqlException createReadOnlyRefusal(String commandName) {
+        return new SqlException(
+                SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + commandName + " in a read-only transaction");
     }
 
     private static Role getRequiredRole(CompiledStatement statement) {

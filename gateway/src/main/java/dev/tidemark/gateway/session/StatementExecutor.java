@@ -8,6 +8,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.CapacityPool;
+import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.plan.CompiledStatement;
@@ -162,6 +163,7 @@ final class StatementExecutor {
         Statement statement = createStatement(portal, 0, context, null);
         machine.submitQuery(
                 asOfTimestamp == null ? statement : requireNamesUnchanged(statement, portal, asOfTimestamp),
+                findLocking(portal, context),
                 asOfTimestamp,
                 last,
                 portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes(),
@@ -191,7 +193,19 @@ final class StatementExecutor {
         boolean isDeferred =
                 portal.getPlan().planned().action() instanceof Action.Truncate && machine.isInTransactionBlock();
         machine.submitWrite(
-                isDeferred ? StatementKind.BLIND_WRITE : portal.getPlan().getKind(), parts, inputBytes, receiver);
+                isDeferred ? StatementKind.BLIND_WRITE : portal.getPlan().getKind(),
+                parts,
+                findLocking(portal, context),
+                inputBytes,
+                receiver);
+    }
+
+    private @Nullable LockingClauses findLocking(Portal portal, StatementContext context) {
+        if (portal.getPlan().planned().locks().isEmpty() || !machine.takesLocks()) {
+            return null;
+        }
+        access.checkLockingRead(settings.getValues().readOnly());
+        return catalog -> portal.planLockingReads(catalog, context);
     }
 
     private void executeCopyIn(
@@ -218,6 +232,7 @@ final class StatementExecutor {
         machine.submitWrite(
                 StatementKind.BLIND_WRITE,
                 List.of(createStatement(portal, 0, context, input)),
+                null,
                 inputBytes,
                 (result, commit) -> {
                     receiver.receiveResult(result, commit);

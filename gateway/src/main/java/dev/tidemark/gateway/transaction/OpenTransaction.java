@@ -10,6 +10,7 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.coordinator.CommitReport;
+import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.coordinator.Step;
@@ -35,6 +36,7 @@ final class OpenTransaction {
     private final Transaction transaction;
     private int bufferedCount;
     private boolean writeAttempted;
+    private boolean locking;
     private long bufferedBytes;
     private int referenceCount = 1;
 
@@ -61,6 +63,18 @@ final class OpenTransaction {
 
     void enableAtomicMode() {
         transaction.enableAtomicMode();
+    }
+
+    boolean hasLockingRead() {
+        return locking;
+    }
+
+    void lockRows(LockingClauses clauses) {
+        locking = true;
+        runAdmitted(Phase.READING, resources.admission().statements(), () -> {
+            transaction.lockRows(clauses, getCancellation());
+            return clauses;
+        });
     }
 
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */

@@ -58,6 +58,10 @@ final class StatementRunner {
         return transaction != null && transaction.hasAttemptedWrite();
     }
 
+    boolean hasLockingRead() {
+        return transaction != null && transaction.hasLockingRead();
+    }
+
     /** Returns whether the last round reached its commit, as opposed to failing in one of its statements. */
     boolean hasCommitEnded() {
         return commitEnded;
@@ -93,6 +97,9 @@ final class StatementRunner {
                 getTransaction()
                         .prefetchKeys(Lists.transform(
                                 statements, statement -> statement.parts().getFirst()));
+            }
+            if (queued.locking() != null) {
+                getTransaction().lockRows(queued.locking());
             }
             // A TRUNCATE has one part for each table, and no result but its tag.
             for (Statement part : queued.parts().subList(0, queued.parts().size() - 1)) {

@@ -4,6 +4,7 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.transaction.StatementRunner.Ending;
@@ -97,8 +98,18 @@ public final class TransactionMachine {
                 || kind == StatementKind.DDL);
     }
 
+    /** Returns whether a locking clause takes effect. Otherwise its transaction ends before the client can act on its rows. */
+    public boolean takesLocks() {
+        return state != State.SPLIT;
+    }
+
     /** Queues a write. {@code inputBytes} is the size of its parameters or data. */
-    public void submitWrite(StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
+    public void submitWrite(
+            StatementKind kind,
+            List<Statement> parts,
+            @Nullable LockingClauses locking,
+            long inputBytes,
+            ResultReceiver receiver) {
         boolean readDependent = kind == StatementKind.READ_DEPENDENT_WRITE;
         if (readDependent && state == State.EXPLICIT && !atomic) {
             throw createReadDependentRefusal();
@@ -108,7 +119,7 @@ public final class TransactionMachine {
             runner.closeTransaction();
             history.endTransaction(history.getStatementCount() - 1);
         }
-        enqueueStatement(kind, parts, inputBytes, receiver);
+        enqueueStatement(kind, parts, locking, inputBytes, receiver);
         if (state != State.ATOMIC && queue.getRetainedBytes() > MAX_QUEUED_BYTES) {
             answerQueue();
         } else if (readDependent && (queue.getSize() >= MAX_ROUND_STATEMENTS || settings.hasLocalValues())) {
@@ -124,15 +135,16 @@ public final class TransactionMachine {
      */
     public void submitQuery(
             Statement statement,
+            @Nullable LockingClauses locking,
             @Nullable Long asOfTimestamp,
             boolean lastInPipeline,
             long inputBytes,
             ResultReceiver receiver) {
         boolean joins = state == State.ATOMIC
                 ? !lastInPipeline || queue.getSize() > 0 || hasWrites()
-                : atomic && queue.hasWrites() && !lastInPipeline;
+                : locking != null || (atomic && queue.hasWrites() && !lastInPipeline);
         if (joins && asOfTimestamp == null) {
-            enqueueStatement(StatementKind.QUERY, List.of(statement), inputBytes, receiver);
+            enqueueStatement(StatementKind.QUERY, List.of(statement), locking, inputBytes, receiver);
             return;
         }
         demandResults();
@@ -142,9 +154,17 @@ public final class TransactionMachine {
                 independent ? runner.runSingleQuery(statement, asOfTimestamp) : runner.runQuery(statement), null);
     }
 
-    private void enqueueStatement(StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
+    private void enqueueStatement(
+            StatementKind kind,
+            List<Statement> parts,
+            @Nullable LockingClauses locking,
+            long inputBytes,
+            ResultReceiver receiver) {
         Limits.checkStatementCount(queue.getSize() + runner.getBufferedCount() + 1);
-        queue.add(history.getStatementCount(), kind, parts, inputBytes, receiver);
+        queue.add(history.getStatementCount(), kind, parts, locking, inputBytes, receiver);
+        if (locking != null && state == State.EXPLICIT) {
+            demandResults();
+        }
     }
 
     /** Registers what reverts the current message, in case a queued statement before it fails. */
@@ -354,8 +374,12 @@ public final class TransactionMachine {
         state = State.SPLIT;
     }
 
+    /** Returns whether the transaction needs a commit timestamp, because it has a write or something that counts as one. */
     private boolean hasWrites() {
-        return queue.hasWrites() || runner.getBufferedCount() > 0 || (atomic && runner.hasAttemptedWrite());
+        return queue.hasWrites()
+                || runner.getBufferedCount() > 0
+                || runner.hasLockingRead()
+                || (atomic && runner.hasAttemptedWrite());
     }
 
     private void warnIfImplicit(boolean implicit) {

@@ -121,6 +121,58 @@ class CommitScenarioTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM holds WHERE id = 1",
+                "SELECT branch FROM accounts WHERE id = 1",
+                "SELECT branch FROM accounts WHERE id = 1 LIMIT 21",
+                "SELECT count(*) FROM accounts",
+                "SELECT max(account_id) FROM holds",
+                "UPDATE accounts SET code = 7 WHERE id = 1 RETURNING code"
+            })
+    void hotCounterInTransactionBlockNeedsOneAttempt(String otherStatement) {
+        String increment = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+
+        SimulatedClient session =
+                new SimulatedClient("session", platform, cluster, RequestLimits.DEFAULT, new SimulatedHistory());
+        runToCompletion(() -> {
+            client.executeWrite("INSERT INTO accounts VALUES (1, 0, 0)");
+            session.connect();
+            Transaction transaction = session.runInteractively(increment, otherStatement);
+            client.executeWrite(increment);
+
+            CommitReport report = session.commitInteractively(transaction);
+
+            assertThat(report.error()).isNull();
+            assertThat(report.statistics().attemptCount()).isEqualTo(1);
+            assertThat(report.statistics().foldedUpdateCount()).isPositive();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE accounts SET balance = balance + 1 WHERE id = 1",
+                "UPDATE accounts SET balance = balance + 1 WHERE balance >= 0",
+                "SELECT id FROM accounts WHERE balance >= 0"
+            })
+    void transactionOlderThanTheTailCatchesUpWithoutScanning(String statement) {
+        runToCompletion(() -> {
+            client.executeWrite("INSERT INTO accounts SELECT n, 0, 0 FROM generate_series(1, 40) AS n");
+            Transaction transaction = client.runInteractively(statement, "INSERT INTO audit VALUES (1, 1)");
+            long scannedRowCount = transaction.getProgress().statistics().scannedRowCount();
+            // The tail does not hold the changes of a staged commit.
+            client.executeWrite("UPDATE accounts SET balance = balance + 2 WHERE id <= 10");
+
+            CommitReport report = client.commitInteractively(transaction);
+
+            assertThat(report.error()).isNull();
+            assertThat(report.statistics().caughtUpUpdateCount()).isPositive();
+            assertThat(report.statistics().scannedRowCount()).isEqualTo(scannedRowCount);
+        });
+    }
+
     @Test
     void closedCoordinatorStopsDroppingItsStage() {
         runToCompletion(() -> {

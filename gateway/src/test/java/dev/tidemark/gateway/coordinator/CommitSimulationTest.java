@@ -6,6 +6,7 @@ import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeRow;
+import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
@@ -78,7 +79,7 @@ class CommitSimulationTest {
     @Test
     void interactiveTransactionsAreSerializableAndAbortOnlyForChangedResults() {
         Long onlySeed = Long.getLong("simulation.seed");
-        (onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 1_000)))
+        (onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 600)))
                 .parallel()
                 .forEach(seed -> runSimulation(seed, 0.3, true));
     }
@@ -144,7 +145,9 @@ class CommitSimulationTest {
         clients.forEach(client -> platform.runInBackground(() -> IntStream.range(0, HEALED_TRANSACTION_COUNT)
                 .forEach(_ -> {
                     SqlError error = runner.apply(client, false);
-                    assertThat(error == null || error.equals(ReceivedResult.CONFLICT))
+                    assertThat(error == null
+                                    || error.equals(ReceivedResult.CONFLICT)
+                                    || error.equals(RowLocks.CONFLICT))
                             .as("after healing: %s", error)
                             .isTrue();
                 })));

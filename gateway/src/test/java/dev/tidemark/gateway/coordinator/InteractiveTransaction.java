@@ -9,7 +9,9 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -17,12 +19,14 @@ import java.util.stream.Collectors;
 /** Runs the statements of a random BEGIN ... COMMIT in atomic mode, and replays what they answered on a model. */
 final class InteractiveTransaction {
     private static final int MAX_STATEMENT_COUNT = 6;
+    private static final int ID_COUNT = 4;
     private static final long MAX_THINK_NANOS = 5_000_000;
 
     private final SimulatedPlatform platform;
     private final Transaction transaction;
     private final Function<Operation, Statement> statements;
     private final List<Event> events = new ArrayList<>();
+    private final Set<Long> lockedIds = new HashSet<>();
     private int writeCount;
     private boolean hasAttemptedWrite;
 
@@ -48,7 +52,9 @@ final class InteractiveTransaction {
         boolean isInPlace = platform.drawChance(0.4);
         transaction.enableAtomicMode();
         for (int remaining = random.nextInt(MAX_STATEMENT_COUNT) + 1; remaining > 0; remaining--) {
-            if (platform.drawChance(0.35)) {
+            if (platform.drawChance(0.1)) {
+                lockAccount(random.nextInt(ID_COUNT), cancellation);
+            } else if (platform.drawChance(0.35)) {
                 runOperation(LedgerModel.drawQuery(random, isInPlace), false, cancellation);
             } else if (platform.drawChance(0.2)) {
                 runOperation(LedgerModel.drawBlindWrite(random), true, cancellation);
@@ -70,6 +76,10 @@ final class InteractiveTransaction {
 
     boolean hasAttemptedWrite() {
         return hasAttemptedWrite;
+    }
+
+    Set<Long> getLockedIds() {
+        return lockedIds;
     }
 
     /** Returns whether a statement failed. The model knows its SQLSTATE, but not the key that its detail names. */
@@ -114,6 +124,24 @@ final class InteractiveTransaction {
     @Override
     public String toString() {
         return events.stream().map(Event::toString).collect(Collectors.joining("\n", "\n", "\n"));
+    }
+
+    private void lockAccount(long id, Cancellation cancellation) {
+        Operation query = LedgerModel.createAccountQuery(id);
+        transaction.lockRows(
+                catalog -> List.of(new LockingClauses.Read(
+                        catalog.tables().values().stream()
+                                .filter(table -> table.name().equals("accounts"))
+                                .findAny()
+                                .orElseThrow()
+                                .id(),
+                        statements.apply(query))),
+                cancellation);
+        runOperation(query, false, cancellation);
+        hasAttemptedWrite = true;
+        if (events.getLast() instanceof Answer answer && answer.rowCount() > 0) {
+            lockedIds.add(id);
+        }
     }
 
     private void runOperation(Operation operation, boolean isWrite, Cancellation cancellation) {

@@ -91,6 +91,13 @@ final class LedgerModel {
                         .toList());
     }
 
+    static Operation createAccountQuery(long id) {
+        return createQuery(
+                "SELECT * FROM accounts WHERE id = $1",
+                id,
+                model -> model.selectAccounts(account -> account.id() == id).map(Account::toRow));
+    }
+
     /** Draws a query of any shape, or if {@code isIndexed} a look-up in one table. Most show only a part of what they read. */
     static Operation drawQuery(SplittableRandom random, boolean isIndexed) {
         long id = random.nextBoolean() ? random.nextInt(3) : random.nextInt(ID_COUNT);

@@ -120,6 +120,27 @@ final class SimulatedClient {
         return transaction;
     }
 
+    /** Returns an open transaction in atomic mode that has answered {@code statements}. */
+    Transaction runInteractively(String... statements) {
+        Transaction transaction = coordinator.beginTransaction(OPTIONS);
+        transaction.enableAtomicMode();
+        for (String sql : statements) {
+            collectRows(
+                    sql.startsWith("SELECT")
+                            ? transaction.executeQuery(createStatement(sql), new Cancellation())
+                            : transaction
+                                    .bufferWrite(createStatement(sql), null, new Cancellation())
+                                    .rows());
+        }
+        return transaction;
+    }
+
+    CommitReport commitInteractively(Transaction transaction) {
+        try (transaction) {
+            return transaction.commit(List.of(), createId(false), new Cancellation());
+        }
+    }
+
     void closeCoordinator() {
         coordinator.close();
     }
@@ -163,6 +184,9 @@ final class SimulatedClient {
                 return null;
             }
             SqlError error = commit(transaction, operations, List.of(), history.getLatestTimestamp(), cancellation);
+            if (error == null) {
+                history.recordLocks(readTimestamp, history.getLastCommitTimestamp(), statements.getLockedIds());
+            }
             if (ReceivedResult.CONFLICT.equals(error) && !statements.hasFailure()) {
                 history.recordAbort(readTimestamp, coordinator.readLatestTimestamp(cancellation), statements);
             }

@@ -8,15 +8,19 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** What the clients of a simulation were told, checked against a serial replay in timestamp order. */
 final class SimulatedHistory {
     private final List<Observation> observations = new ArrayList<>();
     private final List<Abort> aborts = new ArrayList<>();
+    private final List<Locker> lockers = new ArrayList<>();
     private long latestTimestamp;
+    private long lastCommitTimestamp;
     private int commitCount;
 
     /** At one timestamp the commits come first, because reads and errors hold in the state that they leave. */
@@ -24,9 +28,16 @@ final class SimulatedHistory {
 
     private record Abort(long startTimestamp, long endTimestamp, InteractiveTransaction transaction) {}
 
+    private record Locker(long readTimestamp, long commitTimestamp, Set<Long> ids) {}
+
     /** Returns the latest timestamp that any client has been told. Whatever starts now must be ordered after it. */
     long getLatestTimestamp() {
         return latestTimestamp;
+    }
+
+    /** Returns the timestamp of the commit that was recorded last. */
+    long getLastCommitTimestamp() {
+        return lastCommitTimestamp;
     }
 
     int getCommitCount() {
@@ -36,6 +47,7 @@ final class SimulatedHistory {
     /** Records a commit. {@code results} has the rows of each operation, or null where the client did not learn them. */
     void recordCommit(long timestamp, List<Operation> operations, List<List<Row>> results) {
         commitCount++;
+        lastCommitTimestamp = timestamp;
         add(timestamp, true, model -> replay(model, timestamp, operations, results));
     }
 
@@ -59,6 +71,17 @@ final class SimulatedHistory {
     /** Records a 40001, which requires that a result of {@code transaction} differs at some timestamp of the range. */
     void recordAbort(long startTimestamp, long endTimestamp, InteractiveTransaction transaction) {
         aborts.add(new Abort(startTimestamp, endTimestamp, transaction));
+    }
+
+    /** Records a committed transaction that locked the accounts {@code ids}, and checks that it overlaps no other locker. */
+    void recordLocks(long readTimestamp, long commitTimestamp, Set<Long> ids) {
+        Locker locker = new Locker(readTimestamp, commitTimestamp, ids);
+        assertThat(lockers)
+                .as("lockers that overlap %s", locker)
+                .noneMatch(other -> other.commitTimestamp() > readTimestamp
+                        && commitTimestamp > other.readTimestamp()
+                        && !Collections.disjoint(ids, other.ids()));
+        lockers.add(locker);
     }
 
     /** Checks every observation and returns the final state. */

@@ -15,6 +15,7 @@ import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.RowOrders;
+import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class BindContext {
 
     private final List<Relation.Scan> namedScans = new ArrayList<>();
     private final BitSet referencedColumnIds = new BitSet();
+    private final List<Map.Entry<QueryNode, List<LockedRows>>> lockedRows = new ArrayList<>(0);
 
     private boolean readsObjectNames;
 
@@ -94,6 +96,17 @@ public final class BindContext {
     void noteScan(Relation.Scan scan) {
         dependencyIds.add(scan.table().id());
         namedScans.add(scan);
+    }
+
+    /** Returns what the locking clauses of the statement cover so far. */
+    public List<LockedRows> listLockedRows() {
+        return lockedRows.stream().flatMap(entry -> entry.getValue().stream()).toList();
+    }
+
+    /** Replaces what an earlier binding of {@code query} has noted. */
+    void noteLockedRows(QueryNode query, List<LockedRows> rows) {
+        lockedRows.removeIf(entry -> entry.getKey() == query);
+        lockedRows.add(Map.entry(query, rows));
     }
 
     /** Records that a name or a star stands for {@code column}, and returns it. */

@@ -49,10 +49,13 @@ final class QueryBinder {
     }
 
     private BoundQuery bindBody(QueryNode query, Scope scope) {
-        return switch (query.body()) {
-            case QueryNode.Select select ->
-                new SelectBinder(context, select, scope)
-                        .bindSelect(query.order(), selected -> applyLimit(selected, query, scope));
+        FromBinder.Source source = null;
+        BoundQuery bound = switch (query.body()) {
+            case QueryNode.Select select -> {
+                SelectBinder binder = new SelectBinder(context, select, scope);
+                source = binder.getSource();
+                yield binder.bindSelect(query.order(), selected -> applyLimit(selected, query, scope));
+            }
             case QueryNode.ValuesList values -> applyOrder(bindValues(values, scope), query, scope);
             case QueryNode.SetOperation operation ->
                 applyOrder(
@@ -67,6 +70,7 @@ final class QueryBinder {
                         scope);
             case QueryNode.Nested nested -> applyOrder(bindQuery(nested.query(), scope), query, scope);
         };
+        return query.lockedNames() == null ? bound : LockedRows.bindLocking(context, query, bound, source);
     }
 
     private BoundQuery bindValues(QueryNode.ValuesList values, Scope scope) {

@@ -88,6 +88,10 @@ final class SelectBinder {
         return new BoundQuery(deferred.attachColumns(rows, outputs), list.names(), outputs, order);
     }
 
+    FromBinder.Source getSource() {
+        return source;
+    }
+
     private void applyGrouping(SelectList list, Expression having) {
         ExpressionBinder binder = new ExpressionBinder(context, scope, Clause.createRowClause("GROUP BY", deferred));
         List<Expression> keys = new ArrayList<>();

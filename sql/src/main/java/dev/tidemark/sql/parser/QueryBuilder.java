@@ -12,6 +12,7 @@ import dev.tidemark.sql.parser.SqlParser.FromPrimaryContext;
 import dev.tidemark.sql.parser.SqlParser.FunctionSourceContext;
 import dev.tidemark.sql.parser.SqlParser.JoinContext;
 import dev.tidemark.sql.parser.SqlParser.LimitContext;
+import dev.tidemark.sql.parser.SqlParser.LockingContext;
 import dev.tidemark.sql.parser.SqlParser.NestedQueryContext;
 import dev.tidemark.sql.parser.SqlParser.NestedSourceContext;
 import dev.tidemark.sql.parser.SqlParser.OrderByContext;
@@ -86,7 +87,6 @@ final class QueryBuilder {
         return List.copyOf(tables.values());
     }
 
-    /** Locking clauses are dropped: a commit validates all that its transaction read, so a lock would add nothing. */
     QueryNode buildQueryTail(List<QueryNode.CommonTable> commonTables, QueryTailContext context) {
         QueryNode.Body body = buildSetOperations(context.queryTerm(), context.setOperator());
         if (context.limit().size() > 1 || context.offset().size() > 1) {
@@ -95,7 +95,13 @@ final class QueryBuilder {
         ExpressionNode offset = context.offset().isEmpty()
                 ? null
                 : expressions.buildExpression(context.offset(0).expression());
-        return new QueryNode(commonTables, body, buildOrder(context.orderBy()), buildLimit(context.limit(0)), offset);
+        return new QueryNode(
+                commonTables,
+                body,
+                buildOrder(context.orderBy()),
+                buildLimit(context.limit(0)),
+                offset,
+                buildLockedNames(context.locking()));
     }
 
     private @Nullable ExpressionNode buildLimit(@Nullable LimitContext context) {
@@ -105,6 +111,19 @@ final class QueryBuilder {
         return context.FETCH() != null && context.expression() == null
                 ? new ExpressionNode.Literal(1L, SqlType.INT4)
                 : expressions.buildOptional(context.expression());
+    }
+
+    /** Nothing waits for a lock, so its strength, NOWAIT and SKIP LOCKED make no difference. */
+    private static @Nullable List<String> buildLockedNames(List<LockingContext> clauses) {
+        if (clauses.isEmpty()) {
+            return null;
+        }
+        return clauses.stream().anyMatch(clause -> clause.identifier().isEmpty())
+                ? List.of()
+                : clauses.stream()
+                        .flatMap(clause -> clause.identifier().stream())
+                        .map(Tokens::getName)
+                        .toList();
     }
 
     /** INTERSECT binds more tightly than UNION and EXCEPT. */

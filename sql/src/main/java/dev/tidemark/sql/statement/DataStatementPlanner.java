@@ -5,6 +5,7 @@ import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.BoundWrite;
+import dev.tidemark.sql.binder.LockedRows;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -50,7 +51,21 @@ final class DataStatementPlanner {
     PlannedStatement planStatement(DataStatement statement) {
         Action action = planAction(statement);
         return new PlannedStatement(
-                action, context.getParameterTypes(), columns, context.getNamedColumns(), context.dependsOnCatalog());
+                action,
+                context.getParameterTypes(),
+                columns,
+                context.getNamedColumns(),
+                context.dependsOnCatalog(),
+                context.listLockedRows().stream().map(this::planLock).toList());
+    }
+
+    private LockPlan planLock(LockedRows locked) {
+        List<Expression> outputs = List.copyOf(locked.scan().columns());
+        return new LockPlan(
+                locked.scan().table().id(),
+                locked.relation() == null
+                        ? null
+                        : new StatementPlan.Query(createPlan(locked.relation(), outputs), List.of(), outputs.size()));
     }
 
     private Action planAction(DataStatement statement) {

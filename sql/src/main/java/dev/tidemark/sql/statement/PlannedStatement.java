@@ -14,15 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param columns the columns of the rows that the client receives, or null if the statement returns no rows
  * @param namedColumns for each table and view that its FROM clauses name, the positions of the table columns that it names
  * @param dependsOnCatalog whether another catalog could give it another meaning
+ * @param locks what its locking clauses cover
  */
 public record PlannedStatement(
         Action action,
         List<SqlType> parameterTypes,
         @Nullable List<ResultColumn> columns,
         Map<Integer, Set<Integer>> namedColumns,
-        boolean dependsOnCatalog) {
+        boolean dependsOnCatalog,
+        List<LockPlan> locks) {
     /** Creates a statement that names no relation when it is planned. */
     public PlannedStatement(Action action, List<SqlType> parameterTypes, @Nullable List<ResultColumn> columns) {
-        this(action, parameterTypes, columns, Map.of(), false);
+        this(action, parameterTypes, columns, Map.of(), false, List.of());
     }
 }

@@ -3,15 +3,20 @@ package dev.tidemark.sql.syntax;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A query: a body with its WITH, ORDER BY, LIMIT and OFFSET clauses. */
+/**
+ * A query: a body with its WITH, ORDER BY, LIMIT, OFFSET and locking clauses.
+ *
+ * @param lockedNames present with FOR UPDATE or FOR SHARE: the relations after OF, or none for all of them
+ */
 public record QueryNode(
         List<CommonTable> commonTables,
         Body body,
         List<SortItem> order,
         @Nullable ExpressionNode limit,
-        @Nullable ExpressionNode offset) {
+        @Nullable ExpressionNode offset,
+        @Nullable List<String> lockedNames) {
     public static QueryNode of(Body body) {
-        return new QueryNode(List.of(), body, List.of(), null, null);
+        return new QueryNode(List.of(), body, List.of(), null, null, null);
     }
 
     /** Returns {@code SELECT columnNames FROM table}, with all columns if {@code columnNames} is empty. */
@@ -27,7 +32,7 @@ public record QueryNode(
 
     /** Returns whether the query consists of its body alone. */
     public boolean isBodyOnly() {
-        return commonTables.isEmpty() && order.isEmpty() && limit == null && offset == null;
+        return commonTables.isEmpty() && order.isEmpty() && limit == null && offset == null && lockedNames == null;
     }
 
     /** The part of a query that produces its rows. */

@@ -140,14 +140,30 @@ class DriversTest {
                 .isEqualTo("400\n");
     }
 
-    /** Its loader runs TRUNCATE and COPY in one transaction block. */
+    /** Its loader runs TRUNCATE and COPY in one transaction block. Every TPC-B transaction updates the one branch. */
     @Test
-    void pgbenchInitializesItsTables() throws Exception {
+    void pgbenchInitializesItsTablesAndRunsItsBuiltInScripts() throws Exception {
         runProgram("pgbench", "--initialize", url);
         runProgram("pgbench", "--initialize", "--init-steps=g", url);
         runProgram("pgbench", "--select-only", "--no-vacuum", "--transactions=20", url);
-        assertThat(runPsql(url, "COPY (SELECT count(*), count(DISTINCT aid) FROM pgbench_accounts) TO STDOUT"))
-                .isEqualTo("100000\t100000\n");
+        for (String protocol : List.of("simple", "prepared")) {
+            assertThat(runProgram(
+                            "pgbench",
+                            "--no-vacuum",
+                            "--protocol=" + protocol,
+                            "--client=16",
+                            "--transactions=25",
+                            "--max-tries=10",
+                            url + "?options=-c%20tidemark.pipeline_mode%3Datomic"))
+                    .contains("actually processed: 400/400");
+        }
+
+        assertThat(runPsql(url, """
+                        COPY (SELECT count(*), count(DISTINCT aid), (SELECT count(*) FROM pgbench_history),
+                            sum(abalance) - (SELECT sum(delta) FROM pgbench_history),
+                            sum(abalance) - (SELECT sum(tbalance) FROM pgbench_tellers),
+                            sum(abalance) - (SELECT sum(bbalance) FROM pgbench_branches)
+                          FROM pgbench_accounts) TO STDOUT""")).isEqualTo("100000\t100000\t800\t0\t0\t0\n");
     }
 
     @Test
