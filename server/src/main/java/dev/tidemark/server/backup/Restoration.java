@@ -73,7 +73,7 @@ final class Restoration {
                 saved.nextId(),
                 saved.tables(),
                 saved.views(),
-                mergeMaps(saved.users(), initial.users()),
+                RestoredUsers.mergeUsers(saved.users(), initial.users()),
                 mergeMaps(saved.settings(), initial.settings())));
         return backup;
     }
