@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param context the location in the input, such as a COPY line and column
  * @param position the 1-based character offset in the statement text, or 0
+ * @param tableName the table whose constraint is violated
+ * @param columnName the column whose NOT NULL constraint is violated
  */
 public record SqlError(
         SqlState state,
@@ -15,33 +17,43 @@ public record SqlError(
         @Nullable String hint,
         @Nullable String context,
         @Nullable String constraintName,
-        int position) {
+        int position,
+        @Nullable String tableName,
+        @Nullable String columnName) {
     public static SqlError of(SqlState state, String message) {
-        return new SqlError(state, message, null, null, null, null, 0);
+        return new SqlError(state, message, null, null, null, null, 0, null, null);
     }
 
     public SqlError withMessage(String text) {
-        return new SqlError(state, text, detail, hint, context, constraintName, position);
+        return new SqlError(state, text, detail, hint, context, constraintName, position, tableName, columnName);
     }
 
     public SqlError withDetail(String text) {
-        return new SqlError(state, message, text, hint, context, constraintName, position);
+        return new SqlError(state, message, text, hint, context, constraintName, position, tableName, columnName);
     }
 
     public SqlError withHint(String text) {
-        return new SqlError(state, message, detail, text, context, constraintName, position);
+        return new SqlError(state, message, detail, text, context, constraintName, position, tableName, columnName);
     }
 
     public SqlError withContext(String text) {
-        return new SqlError(state, message, detail, hint, text, constraintName, position);
+        return new SqlError(state, message, detail, hint, text, constraintName, position, tableName, columnName);
     }
 
     public SqlError withConstraintName(String name) {
-        return new SqlError(state, message, detail, hint, context, name, position);
+        return new SqlError(state, message, detail, hint, context, name, position, tableName, columnName);
     }
 
     public SqlError withPosition(int offset) {
-        return new SqlError(state, message, detail, hint, context, constraintName, offset);
+        return new SqlError(state, message, detail, hint, context, constraintName, offset, tableName, columnName);
+    }
+
+    public SqlError withTableName(String name) {
+        return new SqlError(state, message, detail, hint, context, constraintName, position, name, columnName);
+    }
+
+    public SqlError withColumnName(String name) {
+        return new SqlError(state, message, detail, hint, context, constraintName, position, tableName, name);
     }
 
     public SqlException toException() {

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.monitor;
 
+import com.google.common.base.Suppliers;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -9,6 +10,7 @@ import dev.tidemark.gateway.auth.UserDirectory;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.log.LeaderClient;
+import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.UserDefinition;
@@ -58,7 +60,8 @@ public final class SystemRelations {
         new OutcomeRelations(coordinator.getOutcomes()).defineRelations(relations);
         new SessionRelations(directory).defineRelations(relations);
         new ClusterRelations(coordinator, leader, users).defineRelations(relations);
-        for (CatalogTable table : PgCatalog.createTables(relations.getObjects())) {
+        for (CatalogTable table : PgCatalog.createTables(
+                Suppliers.memoize(() -> new SystemCatalog(relations.getObjects()).describeRelations()))) {
             relations.defineRelation(
                     table.definition(),
                     request -> table.reader()

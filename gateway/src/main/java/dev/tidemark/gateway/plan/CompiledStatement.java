@@ -29,7 +29,7 @@ public record CompiledStatement(
         List<Optional<ExecutablePlan>> lockExecutables,
         @Nullable LocalQuery localQuery,
         List<Evaluator[]> settingChanges) {
-    static CompiledStatement compile(ParsedStatement parsed, PlannedStatement planned, Catalog catalog) {
+    public static CompiledStatement compile(ParsedStatement parsed, PlannedStatement planned, Catalog catalog) {
         List<ExecutablePlan> executables = listPlans(planned.action()).stream()
                 .map(plan -> ExecutablePlan.compile(plan, catalog))
                 .toList();
@@ -54,6 +54,7 @@ public record CompiledStatement(
             case Action.Truncate truncate -> truncate.plans();
             case Action.CopyIn copy -> List.of(copy.plan());
             case Action.CopyOut copy -> List.of(copy.plan());
+            case Action.Declare declare -> List.of(declare.plan());
             case Action.Explain explain -> explain.analyze() ? listPlans(explain.action()) : List.of();
             case Action.Subscribe _, Action.Ddl _, Action.Session _ -> List.of();
         };

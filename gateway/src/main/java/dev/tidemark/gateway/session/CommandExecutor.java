@@ -86,7 +86,7 @@ final class CommandExecutor {
         if (!commit) {
             machine.rollBack();
         }
-        store.closePortals();
+        store.endTransaction(committed);
         if (chain) {
             machine.begin();
             applyModes(new SessionCommand.TransactionModes(null, readOnly), false);
@@ -118,7 +118,9 @@ final class CommandExecutor {
 
     private void closePortal(@Nullable String name) {
         if (name == null) {
-            store.closePortals();
+            store.closePortalsAndCursors();
+        } else if (store.getCursors().hasCursor(name)) {
+            store.getCursors().closeCursor(name);
         } else {
             store.getPortal(name);
             store.closePortal(name);
@@ -130,7 +132,7 @@ final class CommandExecutor {
             throw new SqlException(
                     SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }
-        store.closePortals();
+        store.closePortalsAndCursors();
         store.removeNamedStatements();
         settings.resetAll();
     }

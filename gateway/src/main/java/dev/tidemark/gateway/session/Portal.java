@@ -138,7 +138,7 @@ final class Portal {
                         "the columns of table \"" + copy.tableName() + "\" changed during COPY");
             }
             if (columnsPinned
-                    && !Objects.equals(
+                    && !ResultColumn.areCompatible(
                             compiled.planned().columns(), replanned.planned().columns())) {
                 throw MessageWriter.RESULT_TYPE_CHANGED.toException();
             }

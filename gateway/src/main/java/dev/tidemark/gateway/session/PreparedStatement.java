@@ -109,7 +109,9 @@ final class PreparedStatement {
         CompiledStatement replanned = literalValues != null
                 ? replanNormalized(catalog)
                 : planCache.getPlan(compiled.parsed(), parameterTypes, catalog);
-        if (pinnedColumns != null && !pinnedColumns.equals(replanned.planned().columns())) {
+        if (pinnedColumns != null
+                && !ResultColumn.areCompatible(
+                        pinnedColumns, replanned.planned().columns())) {
             throw MessageWriter.RESULT_TYPE_CHANGED.toException();
         }
         compiled = replanned;

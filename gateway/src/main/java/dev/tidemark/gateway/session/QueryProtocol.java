@@ -97,9 +97,13 @@ final class QueryProtocol {
     void handleDescribe(FrontendMessage.Describe describe) {
         if (describe.target() == Target.STATEMENT) {
             PreparedStatement statement = store.getStatement(describe.name());
-            List<ResultColumn> columns = pinColumns(resolveExecute(statement));
+            List<ResultColumn> columns = pinColumns(resolveFetch(resolveExecute(statement)));
             writer.writeParameterDescription(statement.getParameterOids());
             writer.writeRowDescription(columns, Formats.TEXT);
+            return;
+        }
+        if (store.getCursors().hasCursor(describe.name())) {
+            writer.writeRowDescription(store.getCursors().getColumns(describe.name()), Formats.TEXT);
             return;
         }
         Portal portal = store.getPortal(describe.name());
@@ -132,7 +136,7 @@ final class QueryProtocol {
     /** The portal of an SQL EXECUTE is that of the statement that it names. */
     private Portal createPortal(PreparedStatement statement, Row parameters, Formats formats, int inputBytes) {
         if (!(statement.getLastPlan().parsed().node() instanceof SessionCommand.Execute execute)) {
-            return new Portal(statement, parameters, formats, measureInput(parameters, inputBytes));
+            return new Portal(resolveFetch(statement), parameters, formats, measureInput(parameters, inputBytes));
         }
         PreparedStatement named = resolveExecute(statement);
         preparer.revalidatePlan(named);
@@ -150,6 +154,14 @@ final class QueryProtocol {
     /** An array takes several times the size of its message. The portal and the queued statement share it, and count half each. */
     private static int measureInput(Row parameters, long messageBytes) {
         return Ints.saturatedCast(Math.max(messageBytes, parameters.estimateHeapBytes() / 2));
+    }
+
+    /** FETCH returns the columns of the cursor that has its name now. */
+    private PreparedStatement resolveFetch(PreparedStatement statement) {
+        return statement.getLastPlan().parsed().node() instanceof SessionCommand.Fetch fetch
+                ? preparer.prepareFetch(
+                        statement.getLastPlan().parsed(), store.getCursors().getColumns(fetch.name()))
+                : statement;
     }
 
     private PreparedStatement resolveExecute(PreparedStatement statement) {

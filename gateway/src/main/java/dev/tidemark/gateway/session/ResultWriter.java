@@ -18,6 +18,7 @@ import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.copy.CopyWriter;
 import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
 import dev.tidemark.sql.value.ValueFormats;
 import java.nio.charset.StandardCharsets;
@@ -199,7 +200,9 @@ final class ResultWriter {
         return switch (portal.getPlan().getAction()) {
             case Action.Query _, Action.Write _, Action.CopyIn _, Action.CopyOut _ -> tag + " " + rowCount;
             case Action.Ddl _ -> tag.equals("SELECT") ? tag + " " + rowCount : tag;
-            case Action.Truncate _, Action.Explain _, Action.Subscribe _, Action.Session _ -> tag;
+            case Action.Session session ->
+                session.command() instanceof SessionCommand.Fetch ? tag + " " + rowCount : tag;
+            case Action.Truncate _, Action.Explain _, Action.Subscribe _, Action.Declare _ -> tag;
         };
     }
 }

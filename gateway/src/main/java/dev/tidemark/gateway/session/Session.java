@@ -17,6 +17,7 @@ import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.FrontendMessage.Signal;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.gateway.wire.MessageWriter;
+import dev.tidemark.sql.catalog.UniqueViolations;
 
 /** The message loop of an authenticated session. It ends pipelines, and skips the rest of one after an error. */
 final class Session implements AutoCloseable {
@@ -149,8 +150,12 @@ final class Session implements AutoCloseable {
     }
 
     private void sendError(SqlError failure, boolean endsPipeline) {
-        SqlError error = machine.handleError(failure);
+        SqlError error = UniqueViolations.addTableName(
+                machine.handleError(failure), services.coordinator().getCatalog());
         store.closeUnsuspendedPortals();
+        if (!machine.isInTransactionBlock()) {
+            store.endTransaction(false);
+        }
         services.metrics().recordError(error.state());
         writer.writeDiagnostic(MessageWriter.Severity.ERROR, error);
         skippingToSync = true;
@@ -164,7 +169,7 @@ final class Session implements AutoCloseable {
     private void sendReadyForQuery() {
         boolean inBlock = machine.isInTransactionBlock();
         if (!inBlock) {
-            store.closePortals();
+            store.endTransaction(true);
         }
         machine.endPipeline();
         settings.endPipeline(inBlock, writer::writeParameterStatus);
@@ -200,7 +205,7 @@ final class Session implements AutoCloseable {
 
     @Override
     public void close() {
-        store.closePortals();
+        store.closePortalsAndCursors();
         machine.close();
     }
 }

@@ -33,6 +33,7 @@ import dev.tidemark.sql.syntax.StatementKind;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class StatementExecutor {
     private final StatementPreparer preparer;
     private final ResultWriter results;
     private final CommandExecutor commands;
+    private final CursorStore cursors;
 
     /** Where a statement is in its pipeline. */
     enum Position {
@@ -71,6 +73,7 @@ final class StatementExecutor {
         this.reader = reader;
         this.access = access;
         this.preparer = preparer;
+        this.cursors = store.getCursors();
         this.results = new ResultWriter(resources);
         this.commands = new CommandExecutor(machine, settings, store, preparer, results);
     }
@@ -110,6 +113,10 @@ final class StatementExecutor {
         resources.metrics().recordStatement(compiled.getKind());
         long startMicros =
                 resources.activity().beginStatement(portal.getStatement().getVisibleText());
+        if (compiled.getAction() instanceof Action.Session(SessionCommand.Fetch fetch)) {
+            executeFetch(portal, fetch, maxRowCount);
+            return;
+        }
         if (compiled.getAction() instanceof Action.Session(SessionCommand command)) {
             commands.executeCommand(command, portal, maxRowCount);
             return;
@@ -134,6 +141,7 @@ final class StatementExecutor {
             case Action.CopyIn copy -> executeCopyIn(portal, copy, context, position, sender);
             case Action.CopyOut _ ->
                 submitQuery(portal, null, context, position, (result, _) -> results.sendCopyOut(portal, result, zone));
+            case Action.Declare declare -> executeDeclare(portal, declare.held(), context, position);
             case Action.Explain explain -> executeExplain(portal, explain, context, maxRowCount, position);
             case Action.Ddl ddl -> executeDdl(portal, ddl, context, position);
             case Action.Subscribe subscribe ->
@@ -265,6 +273,28 @@ final class StatementExecutor {
             streams.release(1);
             throw e;
         }
+    }
+
+    private void executeDeclare(Portal portal, boolean held, StatementContext context, Position position) {
+        if (!held) {
+            machine.requireTransactionBlock("DECLARE CURSOR");
+        }
+        submitQuery(portal, null, context, position, (result, _) -> {
+            cursors.addCursor((Action.Declare) portal.getPlan().getAction(), result.rows());
+            results.sendCompletion(portal, ResultWriter.formatTag(portal, 0));
+        });
+        // The next message may refer to the cursor.
+        machine.demandResults();
+    }
+
+    private void executeFetch(Portal portal, SessionCommand.Fetch fetch, int maxRowCount) {
+        machine.demandResults();
+        UpdateCursor rows = cursors.fetchRows(
+                fetch.name(),
+                fetch.rowCount(),
+                Objects.requireNonNull(portal.getPlan().planned().columns()),
+                resources.activity().getCancellation()::throwIfCancelled);
+        results.sendResult(portal, new StatementResult(0, rows), maxRowCount, getZone());
     }
 
     private void executeExplain(

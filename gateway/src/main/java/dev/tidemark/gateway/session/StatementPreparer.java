@@ -10,8 +10,11 @@ import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.transaction.TransactionMachine;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.ddl.RelationChecks;
 import dev.tidemark.sql.parser.LiteralNormalizer;
+import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.statement.PlannedStatement;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
@@ -97,6 +100,13 @@ final class StatementPreparer {
                     ? normalized
                     : prepareParsed(parsed, estimate.planBytes(), declaredTypes, NO_OIDS);
         });
+    }
+
+    PreparedStatement prepareFetch(ParsedStatement fetch, List<ResultColumn> columns) {
+        PlannedStatement planned =
+                new PlannedStatement(new Action.Session((SessionCommand) fetch.node()), List.of(), columns);
+        CompiledStatement compiled = CompiledStatement.compile(fetch, planned, Catalog.INITIAL);
+        return new PreparedStatement(planCache, fetch.text(), 0, compiled, NO_OIDS, null);
     }
 
     private PreparedStatement prepareAdmittedText(String text, long planBytes, int[] declaredOids) {

@@ -16,12 +16,18 @@ final class StatementStore {
 
     private final MemoryAccount memory;
     private final TransactionMachine machine;
+    private final CursorStore cursors;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
 
     StatementStore(MemoryAccount memory, TransactionMachine machine) {
         this.memory = memory;
         this.machine = machine;
+        this.cursors = new CursorStore(memory);
+    }
+
+    CursorStore getCursors() {
+        return cursors;
     }
 
     PreparedStatement getStatement(String name) {
@@ -101,7 +107,18 @@ final class StatementStore {
         }
     }
 
-    void closePortals() {
+    /** Closes what does not outlive a transaction. */
+    void endTransaction(boolean committed) {
+        closePortals();
+        cursors.endTransaction(committed);
+    }
+
+    void closePortalsAndCursors() {
+        closePortals();
+        cursors.closeAll();
+    }
+
+    private void closePortals() {
         if (!portals.isEmpty()) {
             portals.values().forEach(this::discardPortal);
             portals.clear();

@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.value.TypeNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -128,10 +129,11 @@ public final class MessageWriter {
         }
         ByteBuf body = output.beginMessage('T').writeShort(columns.size());
         for (int index = 0; index < columns.size(); index++) {
-            SqlType type = columns.get(index).type();
-            writeString(body, columns.get(index).name())
-                    .writeInt(0)
-                    .writeShort(0)
+            ResultColumn column = columns.get(index);
+            SqlType type = column.type();
+            writeString(body, column.name())
+                    .writeInt(column.origin().relationId())
+                    .writeShort(column.origin().attributeNumber())
                     .writeInt(type.getOid())
                     .writeShort(type.isArray() ? VARIABLE_LENGTH : type.kind().getSizeBytes())
                     .writeInt(TypeNames.getTypeModifier(type))
@@ -177,6 +179,9 @@ public final class MessageWriter {
         writeField(body, 'H', error.hint());
         writeField(body, 'P', error.position() == 0 ? null : Integer.toString(error.position()));
         writeField(body, 'W', error.context());
+        writeField(body, 's', error.tableName() == null ? null : QualifiedName.PUBLIC_SCHEMA);
+        writeField(body, 't', error.tableName());
+        writeField(body, 'c', error.columnName());
         writeField(body, 'n', error.constraintName());
         writeField(body, 'R', error.equals(RESULT_TYPE_CHANGED) ? RESULT_TYPE_CHANGED_ROUTINE : null);
         output.endMessage(body.writeByte(0));

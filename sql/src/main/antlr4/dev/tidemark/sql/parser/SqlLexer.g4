@@ -14,13 +14,13 @@ COMMENT: 'comment'; COMMIT: 'commit'; COMMITTED: 'committed'; CONCURRENTLY: 'con
 CONSTRAINT: 'constraint'; CONSTRAINTS: 'constraints'; CONTINUE: 'continue'; COPY: 'copy'; CREATE: 'create';
 CROSS: 'cross'; CSV: 'csv'; CURRENT_CATALOG: 'current_catalog'; CURRENT_DATE: 'current_date';
 CURRENT_ROLE: 'current_role'; CURRENT_SCHEMA: 'current_schema'; CURRENT_TIMESTAMP: 'current_timestamp';
-CURRENT_USER: 'current_user'; CYCLE: 'cycle'; DATA: 'data'; DAY: 'day'; DEALLOCATE: 'deallocate'; DEFAULT: 'default';
-DEFERRABLE: 'deferrable'; DEFERRED: 'deferred'; DELETE: 'delete'; DELIMITER: 'delimiter'; DESC: 'desc';
+CURRENT_USER: 'current_user'; CURSOR: 'cursor'; CYCLE: 'cycle'; DATA: 'data'; DAY: 'day'; DEALLOCATE: 'deallocate'; DEFAULT: 'default';
+DECLARE: 'declare'; DEFERRABLE: 'deferrable'; DEFERRED: 'deferred'; DELETE: 'delete'; DELIMITER: 'delimiter'; DESC: 'desc';
 DISCARD: 'discard'; DISTINCT: 'distinct'; DO: 'do'; DOUBLE: 'double'; DROP: 'drop'; ELSE: 'else'; ENCODING: 'encoding';
 ENCRYPTED: 'encrypted'; END: 'end'; ESCAPE: 'escape'; EXCEPT: 'except'; EXECUTE: 'execute'; EXISTS: 'exists';
 EXPLAIN: 'explain'; EXTRACT: 'extract'; FALSE: 'false'; FETCH: 'fetch'; FILTER: 'filter'; FIRST: 'first'; FOR: 'for';
-FOREIGN: 'foreign'; FROM: 'from'; FULL: 'full'; GENERATED: 'generated'; GROUP: 'group'; HAVING: 'having';
-HEADER: 'header'; HOUR: 'hour'; IDENTITY: 'identity'; IF: 'if'; ILIKE: 'ilike'; IMMEDIATE: 'immediate'; IN: 'in';
+FOREIGN: 'foreign'; FORWARD: 'forward'; FROM: 'from'; FULL: 'full'; GENERATED: 'generated'; GROUP: 'group'; HAVING: 'having';
+HEADER: 'header'; HOLD: 'hold'; HOUR: 'hour'; IDENTITY: 'identity'; IF: 'if'; ILIKE: 'ilike'; IMMEDIATE: 'immediate'; IN: 'in';
 INCLUDE: 'include'; INCREMENT: 'increment'; INDEX: 'index'; INNER: 'inner'; INSERT: 'insert'; INTERSECT: 'intersect';
 INTERVAL: 'interval'; INTO: 'into'; IS: 'is'; ISNULL: 'isnull'; ISOLATION: 'isolation'; JOIN: 'join'; KEY: 'key';
 LAST: 'last'; LATERAL: 'lateral'; LEADING: 'leading'; LEFT: 'left'; LEVEL: 'level'; LIKE: 'like'; LIMIT: 'limit';
@@ -33,7 +33,7 @@ OVERRIDING: 'overriding'; PARTITION: 'partition'; PASSWORD: 'password'; POSITION
 PRIMARY: 'primary'; PROGRAM: 'program'; QUOTE: 'quote'; READ: 'read'; REFERENCES: 'references'; REFRESH: 'refresh';
 RELEASE: 'release'; RENAME: 'rename'; REPEATABLE: 'repeatable'; REPLACE: 'replace'; RESET: 'reset'; RESTART: 'restart';
 RESTRICT: 'restrict'; RETURNING: 'returning'; RIGHT: 'right'; ROLE: 'role'; ROLLBACK: 'rollback'; ROW: 'row';
-ROWS: 'rows'; SAVEPOINT: 'savepoint'; SECOND: 'second'; SELECT: 'select'; SERIALIZABLE: 'serializable';
+ROWS: 'rows'; SAVEPOINT: 'savepoint'; SCROLL: 'scroll'; SECOND: 'second'; SELECT: 'select'; SERIALIZABLE: 'serializable';
 SESSION: 'session'; SESSION_USER: 'session_user'; SET: 'set'; SHARE: 'share'; SHOW: 'show'; SIMILAR: 'similar';
 SKIP_: 'skip'; SOME: 'some'; START: 'start'; STDIN: 'stdin'; STDOUT: 'stdout'; SUBSCRIBE: 'subscribe';
 SUBSTRING: 'substring'; SUPERUSER: 'superuser'; SYMMETRIC: 'symmetric'; SYSTEM: 'system'; TABLE: 'table';

@@ -17,6 +17,7 @@ dataStatement
         (CASCADE | RESTRICT)?                                                         # truncate
     | SUBSCRIBE TO? (qualifiedName | subquery) (WITH '(' option (',' option)* ')')?
         (AS OF asOf=operand)? (UP TO upTo=operand)?                                   # subscribe
+    | DECLARE identifier BINARY? (NO? SCROLL)? CURSOR ((WITH | WITHOUT) HOLD)? FOR query  # declare
     ;
 
 plannable: with? (queryTail (AS OF asOf=operand)? | insert | update | delete);
@@ -104,6 +105,7 @@ sessionCommand
     | EXECUTE identifier ('(' expressionList ')')?                                    # execute
     | DEALLOCATE PREPARE? (ALL | identifier)                                          # deallocate
     | DISCARD (ALL | identifier)                                                      # discard
+    | FETCH (NEXT | FORWARD | FORWARD? (INTEGER | ALL))? (FROM | IN)? identifier      # fetch
     | CLOSE (ALL | identifier)                                                        # close
     | UNLISTEN ('*' | identifier)                                                     # unlisten
     | (VACUUM FULL? VERBOSE? ANALYZE? | ANALYZE VERBOSE?) ('(' option (',' option)* ')')?
@@ -237,4 +239,5 @@ unreservedKeyword
     | SESSION | SET | SHARE | SHOW | SKIP_ | START | STDIN | STDOUT | SUBSCRIBE | SUPERUSER | SYSTEM | TIME
     | TIMESTAMP | TRANSACTION | TRUNCATE | TYPE | UNCOMMITTED | UNKNOWN | UNLISTEN | UNLOGGED | UP | UPDATE | VACUUM
     | VALUE | VARYING | VIEW | WITHOUT | WORK | WRITE | YEAR | ZONE
+    | CURSOR | DECLARE | FORWARD | HOLD | SCROLL
     ;

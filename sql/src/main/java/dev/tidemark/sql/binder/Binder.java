@@ -34,10 +34,11 @@ public final class Binder {
         this.context = context;
     }
 
-    public static List<ResultColumn> describeColumns(List<String> names, List<? extends Expression> values) {
+    public static List<ResultColumn> describeColumns(
+            List<String> names, List<? extends Expression> values, List<ResultColumn.Origin> origins) {
         return IntStream.range(0, names.size())
                 .mapToObj(index ->
-                        new ResultColumn(names.get(index), values.get(index).type()))
+                        new ResultColumn(names.get(index), values.get(index).type(), origins.get(index)))
                 .toList();
     }
 
@@ -51,7 +52,8 @@ public final class Binder {
                 query.relation(),
                 query.names(),
                 Relations.mapAll(query.outputs(), context::resolveUnknown),
-                query.order());
+                query.order(),
+                query.origins());
     }
 
     /** Binds the query of a new view or table, whose first columns are named {@code columnNames}. */
@@ -62,7 +64,7 @@ public final class Binder {
         }
         List<String> names = FromBinder.renameColumns(query.names(), columnNames);
         RelationNames.checkDistinctColumns(names);
-        return new BoundQuery(query.relation(), names, query.outputs(), query.order());
+        return new BoundQuery(query.relation(), names, query.outputs(), query.order(), query.origins());
     }
 
     /** Returns the plan to store for a view over {@code query}. That of a plain view ends in a sort if the query has an order, for its readers to follow. */

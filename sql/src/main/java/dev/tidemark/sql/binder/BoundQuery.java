@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.sql.catalog.ResultColumn.Origin;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.logical.ColumnSets;
@@ -9,15 +10,25 @@ import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** A query whose {@code outputs} and {@code order} are expressions over {@code relation}. An output may still be of type unknown, for its consumer to resolve. Without an {@code order}, the rows have that of {@code relation}. */
 public record BoundQuery(
-        Relation relation, List<String> names, List<Expression> outputs, List<AggregateCall.Ordering> order) {
+        Relation relation,
+        List<String> names,
+        List<Expression> outputs,
+        List<AggregateCall.Ordering> order,
+        List<Origin> origins) {
     static BoundQuery of(Projection projection, List<String> names) {
-        return new BoundQuery(projection.relation(), names, List.copyOf(projection.columns()), List.of());
+        return new BoundQuery(
+                projection.relation(),
+                names,
+                List.copyOf(projection.columns()),
+                List.of(),
+                Collections.nCopies(names.size(), Origin.NONE));
     }
 
     /** Returns the relation with a column for each output. */
@@ -26,7 +37,7 @@ public record BoundQuery(
     }
 
     static BoundQuery of(Relation relation) {
-        return new BoundQuery(relation, List.of(), List.of(), List.of());
+        return new BoundQuery(relation, List.of(), List.of(), List.of(), List.of());
     }
 
     /** Returns the same query with its order as part of the relation, where an enclosing query can find it. */
@@ -40,7 +51,8 @@ public record BoundQuery(
                 new Relation.Sort(keys.relation(), Relations.mapOrder(order, _ -> columns.next())),
                 names,
                 outputs,
-                List.of());
+                List.of(),
+                origins);
     }
 
     /** Returns the same query, with the order of its relation if it has none of its own. */
@@ -49,7 +61,7 @@ public record BoundQuery(
             return this;
         }
         RowOrders.Ordered rows = context.getRowOrders().deriveOrder(relation);
-        return new BoundQuery(rows.relation(), names, outputs, rows.order());
+        return new BoundQuery(rows.relation(), names, outputs, rows.order(), origins);
     }
 
     /** Returns every id that the query defines or reads. */
@@ -65,6 +77,7 @@ public record BoundQuery(
                 Relations.mapExpressions(relation, mapper),
                 names,
                 Relations.mapAll(outputs, mapper),
-                Relations.mapOrder(order, mapper));
+                Relations.mapOrder(order, mapper),
+                origins);
     }
 }

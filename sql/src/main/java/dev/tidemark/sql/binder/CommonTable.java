@@ -60,10 +60,12 @@ final class CommonTable {
                         source.fields().stream().map(Scope.Field::column).toList()));
         return new FromBinder.Source(
                 copy.relation(),
-                FromBinder.createFields(
-                        node.name(),
-                        source.fields().stream().map(Scope.Field::name).toList(),
-                        copy.columns()));
+                Scope.addOrigins(
+                        FromBinder.createFields(
+                                node.name(),
+                                source.fields().stream().map(Scope.Field::name).toList(),
+                                copy.columns()),
+                        index -> source.fields().get(index).origin()));
     }
 
     /** Returns whether the references could see different rows of a LIMIT. That is known only after all of them are bound. */

@@ -93,7 +93,9 @@ final class FromBinder {
             Projection projection = new PlanImporter(planning, context.getCatalog()).importPlan(view.plan());
             return new Source(
                     context.getVolatileCalls().renumberCalls(planning.checkRelation(projection.relation())),
-                    createFields(name.name(), view.columnNames(), projection.columns()));
+                    Scope.addOrigins(
+                            createFields(name.name(), view.columnNames(), projection.columns()),
+                            index -> new ResultColumn.Origin(view.id(), index + 1)));
         }
         TableDefinition table = RelationNames.getTable(context.getCatalog(), name);
         Relation.Scan scan = planning.createScan(table);
@@ -118,7 +120,10 @@ final class FromBinder {
 
     Source createSource(@Nullable String relationName, BoundQuery query) {
         Projection projection = query.moveOrderToRelation(context).materialize(context);
-        return new Source(projection.relation(), createFields(relationName, query.names(), projection.columns()));
+        return new Source(
+                projection.relation(),
+                Scope.addOrigins(
+                        createFields(relationName, query.names(), projection.columns()), query.origins()::get));
     }
 
     static Source applyAlias(Source source, FromNode.@Nullable Alias alias) {
@@ -135,8 +140,12 @@ final class FromBinder {
                     "table \"" + alias.name() + "\" has " + fields.size() + " columns available but " + names.size()
                             + " columns specified");
         }
-        List<Scope.Field> renamed = createFields(
-                alias.name(), names, fields.stream().map(Scope.Field::column).toList());
+        List<Scope.Field> renamed = Scope.addOrigins(
+                createFields(
+                        alias.name(),
+                        names,
+                        fields.stream().map(Scope.Field::column).toList()),
+                index -> fields.get(index).origin());
         return new Source(
                 source.relation(),
                 fields.size() == 1 && fields.getFirst().isWholeRow()

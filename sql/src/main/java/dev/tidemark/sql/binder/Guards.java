@@ -31,10 +31,15 @@ public final class Guards {
                     violations.add(new Expression.IsNull(row.get(position)));
                     errors.add(new Expression.Raise(
                             SqlError.of(
-                                    SqlState.NOT_NULL_VIOLATION,
-                                    "null value in column \""
-                                            + table.columns().get(position).name() + "\" of relation \"" + table.name()
-                                            + "\" violates not-null constraint"),
+                                            SqlState.NOT_NULL_VIOLATION,
+                                            "null value in column \""
+                                                    + table.columns()
+                                                            .get(position)
+                                                            .name() + "\" of relation \"" + table.name()
+                                                    + "\" violates not-null constraint")
+                                    .withTableName(table.name())
+                                    .withColumnName(
+                                            table.columns().get(position).name()),
                             null,
                             value.type()));
                 });
@@ -48,6 +53,7 @@ public final class Guards {
                                             SqlState.CHECK_VIOLATION,
                                             "new row for relation \"" + table.name() + "\" violates check constraint \""
                                                     + check.name() + "\"")
+                                    .withTableName(table.name())
                                     .withConstraintName(check.name()),
                             null,
                             value.type()));

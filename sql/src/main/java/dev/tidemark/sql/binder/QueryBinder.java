@@ -111,7 +111,8 @@ final class QueryBinder {
                         projection.relation(),
                         body.names(),
                         outputs,
-                        new SelectList(body.names(), outputs).bindOrder(query.order(), binder)),
+                        new SelectList(body.names(), outputs, body.origins()).bindOrder(query.order(), binder),
+                        body.origins()),
                 query,
                 scope);
     }
@@ -132,7 +133,8 @@ final class QueryBinder {
                         bindRowCount(query.offset(), "OFFSET", scope)),
                 body.names(),
                 body.outputs(),
-                body.order());
+                body.order(),
+                body.origins());
     }
 
     private @Nullable Expression bindRowCount(@Nullable ExpressionNode node, String clauseName, Scope scope) {

@@ -3,6 +3,7 @@ package dev.tidemark.sql.binder;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.ResultColumn.Origin;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,23 +43,34 @@ final class Scope {
             Column column,
             boolean qualifiedOnly,
             @Nullable Column presence,
-            boolean isWholeRow) {
+            boolean isWholeRow,
+            Origin origin) {
         Field(@Nullable String relationName, String name, Column column, boolean qualifiedOnly) {
-            this(relationName, name, column, qualifiedOnly, null, false);
+            this(relationName, name, column, qualifiedOnly, null, false, Origin.NONE);
         }
 
         Field toQualifiedOnly() {
-            return new Field(relationName, name, column, true, presence, isWholeRow);
+            return new Field(relationName, name, column, true, presence, isWholeRow, origin);
         }
 
         /** Keeps the presence column of a lower outer join, which the higher one pads too. */
         Field toOptional(Column newPresence) {
             return new Field(
-                    relationName, name, column, qualifiedOnly, presence != null ? presence : newPresence, isWholeRow);
+                    relationName,
+                    name,
+                    column,
+                    qualifiedOnly,
+                    presence != null ? presence : newPresence,
+                    isWholeRow,
+                    origin);
         }
 
         Field toWholeRow() {
-            return new Field(relationName, name, column, qualifiedOnly, presence, true);
+            return new Field(relationName, name, column, qualifiedOnly, presence, true, origin);
+        }
+
+        Field withOrigin(Origin newOrigin) {
+            return new Field(relationName, name, column, qualifiedOnly, presence, isWholeRow, newOrigin);
         }
     }
 
@@ -79,10 +92,18 @@ final class Scope {
 
     /** Returns the fields of the columns of {@code table} that are not hidden. */
     static List<Field> createFields(String relationName, TableDefinition table, List<Column> columns) {
-        return IntStream.range(0, columns.size())
+        List<Field> fields = IntStream.range(0, columns.size())
                 .filter(position -> !table.columns().get(position).hidden())
                 .mapToObj(position ->
                         new Field(relationName, table.columns().get(position).name(), columns.get(position), false))
+                .toList();
+        return addOrigins(fields, index -> new Origin(table.id(), index + 1));
+    }
+
+    /** {@code origins} maps the index of a field to its origin. */
+    static List<Field> addOrigins(List<Field> fields, IntFunction<Origin> origins) {
+        return IntStream.range(0, fields.size())
+                .mapToObj(index -> fields.get(index).withOrigin(origins.apply(index)))
                 .toList();
     }
 
@@ -152,7 +173,7 @@ final class Scope {
         return !findOwnFields(null, name).isEmpty();
     }
 
-    Column resolveColumn(ExpressionNode.ColumnReference reference) {
+    Field resolveField(ExpressionNode.ColumnReference reference) {
         String relationName = reference.relationName();
         for (Scope scope = this; scope != null; scope = scope.parent) {
             List<Field> matches = scope.findOwnFields(relationName, reference.name());
@@ -163,7 +184,7 @@ final class Scope {
                         reference);
             }
             if (!matches.isEmpty()) {
-                return matches.getFirst().column();
+                return matches.getFirst();
             }
             if (relationName != null && scope.hasOwnRelation(relationName)) {
                 throw createError(
@@ -182,7 +203,7 @@ final class Scope {
         }
         if (findRelation(reference.name()) instanceof List<Field> row) {
             if (row.getFirst().isWholeRow()) {
-                return row.getFirst().column();
+                return row.getFirst();
             }
             throw SqlException.createUnsupported("a whole-row reference");
         }

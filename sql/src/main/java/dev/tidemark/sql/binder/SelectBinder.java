@@ -81,11 +81,11 @@ final class SelectBinder {
         } else if (!distinctKeys.isEmpty()) {
             applyDistinctOn();
         }
-        BoundQuery limited = limiter.apply(new BoundQuery(relation, list.names(), outputs, order));
+        BoundQuery limited = limiter.apply(new BoundQuery(relation, list.names(), outputs, order, list.origins()));
         Relation rows = deferred.hasPendingRowNumber()
                 ? limited.moveOrderToRelation(context).relation()
                 : limited.relation();
-        return new BoundQuery(deferred.attachColumns(rows, outputs), list.names(), outputs, order);
+        return new BoundQuery(deferred.attachColumns(rows, outputs), list.names(), outputs, order, list.origins());
     }
 
     FromBinder.Source getSource() {

@@ -4,6 +4,7 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.ResultColumn.Origin;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
@@ -14,26 +15,32 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The bound columns of a select list or RETURNING list. */
-record SelectList(List<String> names, List<Expression> outputs) {
+record SelectList(List<String> names, List<Expression> outputs, List<Origin> origins) {
     static SelectList bindItems(List<QueryNode.SelectItem> items, ExpressionBinder binder) {
         List<String> names = new ArrayList<>();
         List<Expression> outputs = new ArrayList<>();
+        List<Origin> origins = new ArrayList<>();
         for (QueryNode.SelectItem item : items) {
             switch (item) {
                 case QueryNode.SingleColumn column -> {
                     names.add(ColumnNames.getName(column));
                     outputs.add(binder.bind(column.expression()));
+                    origins.add(
+                            column.expression() instanceof ExpressionNode.ColumnReference reference
+                                    ? binder.getScope().resolveField(reference).origin()
+                                    : Origin.NONE);
                 }
                 case QueryNode.AllColumns all ->
                     binder.getScope().expandStar(all.relationName()).forEach(field -> {
                         binder.getContext().noteReference(field.column());
                         names.add(field.name());
                         outputs.add(field.column());
+                        origins.add(field.origin());
                     });
             }
             checkColumnCount(outputs.size());
         }
-        return new SelectList(names, outputs);
+        return new SelectList(names, outputs, origins);
     }
 
     static void checkColumnCount(int count) {

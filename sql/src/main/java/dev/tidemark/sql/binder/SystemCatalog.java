@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.syntax.ExpressionNode;
@@ -10,14 +11,34 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The system objects by name. Their definitions are parsed on first use. Any thread may call it. */
 public final class SystemCatalog {
+    private final List<SystemObject> objects;
     private final Map<String, List<SystemObject>> objectsByName;
     private final Map<String, QueryNode> parsedQueries = new ConcurrentHashMap<>();
 
     public SystemCatalog(List<SystemObject> objects) {
+        this.objects = objects;
         objectsByName = objects.stream().collect(Collectors.groupingBy(SystemObject::getQualifiedName));
+    }
+
+    /** Returns the name and columns of each table and view. It binds every view, so callers keep the result. */
+    public List<SystemObject.Table> describeRelations() {
+        return objects.stream()
+                .flatMap(object -> switch (object) {
+                    case SystemObject.Table table -> Stream.of(table);
+                    case SystemObject.View view -> Stream.of(describeView(view));
+                    case SystemObject.TableFunction _, SystemObject.Macro _ -> Stream.of();
+                })
+                .toList();
+    }
+
+    private SystemObject.Table describeView(SystemObject.View view) {
+        BoundQuery query = new Binder(new BindContext(Catalog.INITIAL, this, List.of())).bindQuery(getQuery(view));
+        return new SystemObject.Table(
+                view.schema(), view.name(), Binder.describeColumns(query.names(), query.outputs(), query.origins()));
     }
 
     /** Returns the objects of class {@code type} that {@code name} refers to; only functions can have several. */

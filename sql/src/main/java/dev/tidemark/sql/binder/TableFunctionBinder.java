@@ -87,11 +87,15 @@ final class TableFunctionBinder {
         Column index = planning.createColumn(SqlType.INT8);
         Relation rows =
                 new Relation.FlatMap(computed.relation(), series.function(), series.arguments(), false, List.of(index));
+        // The subscripts of an int2vector start at 0.
+        Expression offset = functions.resolveOperator("-", index, new Constant(1L, SqlType.INT8));
         return createSource(
                 node,
                 rows,
                 Collections.nCopies(arrays.size(), "unnest"),
-                Relations.mapAll(computed.columns(), array -> functions.resolveSubscript(array, index)),
+                Relations.mapAll(
+                        computed.columns(),
+                        array -> functions.resolveSubscript(array, array.type().isArray() ? index : offset)),
                 index);
     }
 

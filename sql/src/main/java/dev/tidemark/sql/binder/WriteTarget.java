@@ -215,7 +215,7 @@ final class WriteTarget {
                 Relations.concat(
                         write.outputs().subList(0, StatementPlan.Write.RETURNING_ROW),
                         List.of(BoundWrite.createRow(values))),
-                Binder.describeColumns(list.names(), values));
+                Binder.describeColumns(list.names(), values, list.origins()));
     }
 
     /** Adds {@code row} as the relation {@code name}, unless one of {@code fields} has taken that name. Only an absent row has no primary key. */

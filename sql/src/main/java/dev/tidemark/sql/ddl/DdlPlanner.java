@@ -132,9 +132,11 @@ public final class DdlPlanner {
         }
         BindContext context = createContext(catalog);
         BoundQuery query = new Binder(context).bindDefinitionQuery(create.query(), create.columnNames());
-        List<Definition.ColumnSpecification> columns = Binder.describeColumns(query.names(), query.outputs()).stream()
-                .map(column -> new Definition.ColumnSpecification(column.name(), column.type(), false, null, null))
-                .toList();
+        List<Definition.ColumnSpecification> columns =
+                Binder.describeColumns(query.names(), query.outputs(), query.origins()).stream()
+                        .map(column ->
+                                new Definition.ColumnSpecification(column.name(), column.type(), false, null, null))
+                        .toList();
         String name = create.name().name();
         TableDefinition template = TableEditor.createTable(
                         new CatalogEditor(catalog), new Binder(context), name, columns, null)

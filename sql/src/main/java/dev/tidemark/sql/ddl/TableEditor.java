@@ -367,8 +367,11 @@ final class TableEditor {
         validation.addViolation(
                 new Expression.IsNull(new Column(position, column.type())),
                 SqlError.of(
-                        SqlState.NOT_NULL_VIOLATION,
-                        "column \"" + column.name() + "\" of relation \"" + table.name() + "\" contains null values"));
+                                SqlState.NOT_NULL_VIOLATION,
+                                "column \"" + column.name() + "\" of relation \"" + table.name()
+                                        + "\" contains null values")
+                        .withTableName(table.name())
+                        .withColumnName(column.name()));
     }
 
     private void applyRename(Definition.Rename rename) {
@@ -403,6 +406,7 @@ final class TableEditor {
                                 SqlState.CHECK_VIOLATION,
                                 "check constraint \"" + name + "\" of relation \"" + table.name()
                                         + "\" is violated by some row")
+                        .withTableName(table.name())
                         .withConstraintName(name));
     }
 

@@ -51,7 +51,7 @@ final class ObjectIdentifiers {
         Map<Long, String> names = switch (kind) {
             case REGCLASS -> ObjectIds.listRelationNames(catalog.get());
             case REGNAMESPACE -> ObjectIds.SCHEMA_NAMES;
-            case REGPROC -> Map.of(ObjectIds.ARRAY_INPUT_FUNCTION, "array_in");
+            case REGPROC -> TypeFunction.listNames();
             default -> Map.of();
         };
         Row objects = Row.of(names.entrySet().stream()

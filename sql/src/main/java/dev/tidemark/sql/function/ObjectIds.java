@@ -1,6 +1,10 @@
 package dev.tidemark.sql.function;
 
+import dev.tidemark.core.Limits;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.SystemObject;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
@@ -13,20 +17,25 @@ import java.util.TreeMap;
 public final class ObjectIds {
     public static final long CATALOG_SCHEMA = 11;
     public static final long PUBLIC_SCHEMA = 2200;
+    private static final long INFORMATION_SCHEMA = 13_000;
     public static final long TIDEMARK_SCHEMA = 13_001;
     public static final Map<Long, String> SCHEMA_NAMES = Map.of(
             CATALOG_SCHEMA,
             "pg_catalog",
             PUBLIC_SCHEMA,
             "public",
-            13_000L,
+            INFORMATION_SCHEMA,
             "information_schema",
             TIDEMARK_SCHEMA,
             "tidemark");
-    /** The OID of {@code array_in}, by which drivers recognize array types. */
-    public static final long ARRAY_INPUT_FUNCTION = 750;
 
     static final List<String> SEARCH_PATH = List.of("pg_catalog", "public");
+
+    /** The built-in relations of each schema are numbered from one of these OIDs, all below those of users' relations. */
+    private static final long FIRST_CATALOG_RELATION = 10_000;
+
+    private static final long FIRST_INFORMATION_RELATION = 14_000;
+    private static final long FIRST_TIDEMARK_RELATION = 15_000;
 
     /** A primary key has no catalog id, so its index takes the id of its table plus this offset. */
     private static final long PRIMARY_KEY_OFFSET = 1_000_000_000L;
@@ -53,6 +62,30 @@ public final class ObjectIds {
 
     private ObjectIds() {}
 
+    /** {@code index} is the index of {@code relation} among all built-in relations. */
+    public static long getSystemRelationOid(SystemObject relation, int index) {
+        return switch (relation.schema()) {
+            case "tidemark" -> FIRST_TIDEMARK_RELATION + index;
+            case "information_schema" -> FIRST_INFORMATION_RELATION + index;
+            default ->
+                SYSTEM_RELATION_NAMES.entrySet().stream()
+                        .filter(entry -> entry.getValue().equals(relation.name()))
+                        .map(Map.Entry::getKey)
+                        .findFirst()
+                        .orElse(FIRST_CATALOG_RELATION + index);
+        };
+    }
+
+    public static long getSchemaOid(long relationOid) {
+        if (relationOid >= SystemTables.FIRST_USER_ID) {
+            return PUBLIC_SCHEMA;
+        }
+        if (relationOid >= FIRST_TIDEMARK_RELATION) {
+            return TIDEMARK_SCHEMA;
+        }
+        return relationOid >= FIRST_INFORMATION_RELATION ? INFORMATION_SCHEMA : CATALOG_SCHEMA;
+    }
+
     public static long getPrimaryKeyOid(TableDefinition table) {
         return PRIMARY_KEY_OFFSET + table.id();
     }
@@ -62,6 +95,12 @@ public final class ObjectIds {
         return !table.columns().get(table.primaryKey().getFirst()).hidden();
     }
 
+    /** Returns the name by which the catalogs know the sequence of an identity or serial column. */
+    public static String getSequenceName(String tableName, ColumnDefinition column) {
+        String suffix = "_seq";
+        return Texts.truncateUtf8(tableName + "_" + column.name(), Limits.MAX_NAME_BYTES - suffix.length()) + suffix;
+    }
+
     /** Returns the quoted names of the relations by OID. */
     static Map<Long, String> listRelationNames(Catalog catalog) {
         Map<Long, String> names = new TreeMap<>(SYSTEM_RELATION_NAMES);
@@ -69,6 +108,11 @@ public final class ObjectIds {
             if (table.kind() == TableKind.BASE) {
                 names.put((long) table.id(), table.name());
                 table.indexes().forEach(index -> names.put((long) index.id(), index.name()));
+                for (ColumnDefinition column : table.columns()) {
+                    if (column.sequenceId() instanceof Integer sequenceId && !column.hidden()) {
+                        names.put((long) sequenceId, getSequenceName(table.name(), column));
+                    }
+                }
                 if (hasDeclaredPrimaryKey(table)) {
                     names.put(getPrimaryKeyOid(table), table.primaryKeyName());
                 }

@@ -48,10 +48,19 @@ final class DataStatementBuilder {
                 switch (context) {
                     case PlainStatementContext plain -> buildPlannable(plain.plannable());
                     case ExplainContext explain -> buildExplain(explain);
+                    case SqlParser.DeclareContext declare -> buildDeclare(declare);
                     case CopyContext copy -> buildCopy(copy);
                     case TruncateContext truncate -> new DataStatement.Truncate(getTableNames(truncate));
                     default -> buildSubscribe((SubscribeContext) context);
                 });
+    }
+
+    private DataStatement buildDeclare(SqlParser.DeclareContext context) {
+        if (context.BINARY() != null || (context.SCROLL() != null && context.NO() == null)) {
+            throw SqlException.createUnsupported("a BINARY or SCROLL cursor");
+        }
+        return new DataStatement.Declare(
+                Tokens.getName(context.identifier()), context.WITH() != null, queries.buildQuery(context.query()));
     }
 
     private static List<QualifiedName> getTableNames(TruncateContext context) {
@@ -69,6 +78,7 @@ final class DataStatementBuilder {
             case DataStatement.Update _ -> "UPDATE";
             case DataStatement.Delete _ -> "DELETE";
             case DataStatement.Truncate _ -> "TRUNCATE TABLE";
+            case DataStatement.Declare _ -> "DECLARE CURSOR";
             default -> context.getStart().getText().toUpperCase(Locale.ROOT);
         };
         return new ParsedStatement(
@@ -81,7 +91,7 @@ final class DataStatementBuilder {
 
     private StatementKind getKind(DataStatement node) {
         return switch (node) {
-            case DataStatement.Select _, DataStatement.CopyOut _ -> StatementKind.QUERY;
+            case DataStatement.Select _, DataStatement.CopyOut _, DataStatement.Declare _ -> StatementKind.QUERY;
             case DataStatement.Update _, DataStatement.Delete _, DataStatement.Truncate _ ->
                 StatementKind.READ_DEPENDENT_WRITE;
             case DataStatement.Insert insert ->

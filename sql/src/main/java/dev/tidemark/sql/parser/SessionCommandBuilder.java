@@ -1,5 +1,7 @@
 package dev.tidemark.sql.parser;
 
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.parser.SqlParser.BeginContext;
 import dev.tidemark.sql.parser.SqlParser.CloseContext;
 import dev.tidemark.sql.parser.SqlParser.CommitContext;
@@ -26,6 +28,8 @@ import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
+import dev.tidemark.sql.value.ValueFormats;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -96,6 +100,8 @@ final class SessionCommandBuilder {
                         new QueryBuilder().getExpressions().buildList(execute.expressionList()));
             case DeallocateContext _ -> new SessionCommand.Deallocate(name);
             case CloseContext _ -> new SessionCommand.Close(name);
+            case SqlParser.FetchContext fetch ->
+                new SessionCommand.Fetch(Tokens.getName(fetch.identifier()), getRowCount(fetch));
             case DiscardContext _ -> {
                 if (name != null && !DISCARD_TARGETS.contains(name)) {
                     throw Tokens.createSyntaxError("syntax error", context.getStop());
@@ -117,6 +123,17 @@ final class SessionCommandBuilder {
             case SqlParser.CommentContext comment -> buildComment(comment);
             default -> new SessionCommand.NoOperation();
         };
+    }
+
+    private static long getRowCount(SqlParser.FetchContext fetch) {
+        if (fetch.INTEGER() == null) {
+            return fetch.ALL() == null ? 1 : Long.MAX_VALUE;
+        }
+        long rowCount = (Long) ValueFormats.parseText(fetch.INTEGER().getText(), SqlType.INT8, ZoneOffset.UTC);
+        if (rowCount == 0) {
+            throw SqlException.createUnsupported("FETCH 0, which repeats the current row,");
+        }
+        return rowCount;
     }
 
     private static SessionCommand buildComment(SqlParser.CommentContext context) {

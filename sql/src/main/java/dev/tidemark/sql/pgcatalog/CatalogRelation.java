@@ -1,15 +1,16 @@
 package dev.tidemark.sql.pgcatalog;
 
+import com.google.common.collect.Streams;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.SystemObject;
-import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.ExpressionPrinter;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.value.Texts;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A table, view or index as {@code pg_class} presents it.
+ * A table, view, index or sequence as {@code pg_class} presents it.
  *
  * @param kind {@code pg_class.relkind}
  * @param columns the visible columns; the attribute number of each is its index plus 1
@@ -30,7 +31,13 @@ import java.util.stream.Stream;
 record CatalogRelation(
         long oid, String name, String kind, List<ColumnDefinition> columns, List<Index> indexes, List<Check> checks) {
     /** {@code columns} are columns of the indexed relation. */
-    record Index(long oid, String name, List<ColumnDefinition> columns, boolean isUnique, boolean isPrimary) {
+    record Index(
+            long oid,
+            String name,
+            List<ColumnDefinition> columns,
+            boolean isUnique,
+            boolean isConstraint,
+            boolean isPrimary) {
         String formatColumns() {
             return columns.stream()
                     .map(column -> Texts.quoteIdentifier(column.name()))
@@ -38,9 +45,12 @@ record CatalogRelation(
         }
     }
 
-    record Check(String name, String predicateText) {}
+    record Check(String name, String predicateText, List<ColumnDefinition> columns) {}
 
-    /** Returns the tables and views, each followed by its indexes. */
+    /** The sequence of {@code column}, which has {@code attributeNumber} in the table {@code tableOid}. */
+    record Sequence(long oid, String name, long tableOid, int attributeNumber, ColumnDefinition column) {}
+
+    /** Returns the tables and views, each followed by its indexes and sequences. */
     static Stream<CatalogRelation> listRelations(Catalog catalog) {
         return Stream.concat(
                         catalog.tables().values().stream()
@@ -48,19 +58,17 @@ record CatalogRelation(
                                 .map(CatalogRelation::describeTable),
                         catalog.views().values().stream().map(CatalogRelation::describeView))
                 .sorted(Comparator.comparingLong(CatalogRelation::oid))
-                .flatMap(relation -> Stream.concat(
-                        Stream.of(relation), relation.indexes.stream().map(CatalogRelation::describeIndex)));
+                .flatMap(relation -> Streams.concat(
+                        Stream.of(relation),
+                        relation.indexes.stream().map(CatalogRelation::describeIndex),
+                        relation.listSequences().map(CatalogRelation::describeSequence)));
     }
 
-    /** Returns the relations of the schema {@code tidemark} as views, with OIDs below those of users' relations. */
-    static Stream<CatalogRelation> listSystemRelations(List<SystemObject> objects) {
-        return objects.stream()
-                .flatMap(object -> object instanceof SystemObject.Table table
-                                && table.schema().equals("tidemark")
-                        ? Stream.of(table)
-                        : Stream.of())
+    /** Returns the built-in relations as views. Tools such as jOOQ detect features by looking for them. */
+    static Stream<CatalogRelation> listSystemRelations(List<SystemObject.Table> tables) {
+        return tables.stream()
                 .map(table -> new CatalogRelation(
-                        ObjectIds.TIDEMARK_SCHEMA + 1 + objects.indexOf(table),
+                        ObjectIds.getSystemRelationOid(table, tables.indexOf(table)),
                         table.name(),
                         "v",
                         table.columns().stream()
@@ -71,12 +79,27 @@ record CatalogRelation(
     }
 
     long getSchemaOid() {
-        return oid < SystemTables.FIRST_USER_ID ? ObjectIds.TIDEMARK_SCHEMA : ObjectIds.PUBLIC_SCHEMA;
+        return ObjectIds.getSchemaOid(oid);
     }
 
-    /** Returns the attribute numbers of the columns of {@code index}. */
-    Row getKey(Index index) {
-        return CatalogTable.createRow(index.columns.stream().map(column -> columns.indexOf(column) + 1));
+    Row getAttributeNumbers(List<ColumnDefinition> keyColumns) {
+        return CatalogTable.createRow(keyColumns.stream().map(column -> columns.indexOf(column) + 1));
+    }
+
+    Stream<Sequence> listSequences() {
+        return columns.stream()
+                .flatMap(column -> column.sequenceId() instanceof Integer sequenceId
+                        ? Stream.of(new Sequence(
+                                sequenceId,
+                                ObjectIds.getSequenceName(name, column),
+                                oid,
+                                columns.indexOf(column) + 1,
+                                column))
+                        : Stream.of());
+    }
+
+    private static CatalogRelation describeSequence(Sequence sequence) {
+        return new CatalogRelation(sequence.oid, sequence.name, "S", List.of(), List.of(), List.of());
     }
 
     private static CatalogRelation describeTable(TableDefinition table) {
@@ -87,6 +110,7 @@ record CatalogRelation(
                     ObjectIds.getPrimaryKeyOid(table),
                     table.primaryKeyName(),
                     table.primaryKey().stream().map(columns::get).toList(),
+                    true,
                     true,
                     true));
         }
@@ -99,7 +123,10 @@ record CatalogRelation(
                         ExpressionPrinter.printExpression(
                                 check.predicate(),
                                 column -> Texts.quoteIdentifier(
-                                        columns.get(column).name()))))
+                                        columns.get(column).name())),
+                        Expressions.collectColumns(check.predicate()).stream()
+                                .mapToObj(columns::get)
+                                .toList()))
                 .toList();
         return new CatalogRelation(
                 table.id(),
@@ -138,6 +165,7 @@ record CatalogRelation(
                 index.name(),
                 index.columns().stream().map(columns::get).toList(),
                 constraint.isPresent(),
+                constraint.filter(unique -> !unique.indexOnly()).isPresent(),
                 constraint.filter(TableDefinition.UniqueConstraint::primary).isPresent());
     }
 

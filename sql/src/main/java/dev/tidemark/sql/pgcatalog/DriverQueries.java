@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
- * Rewrites the catalog queries of drivers that use SQL which Tidemark lacks: a recursive CTE or a field
+ * Rewrites the catalog queries of drivers that use SQL which Tidemark lacks: a recursive CTE, a whole row or a field
  * of a record. Each replacement gives the same rows, because there are no domains or composite types.
  * A query is recognized by how it starts, so the same text inside a user's literal is never changed.
  */
@@ -18,6 +18,10 @@ public final class DriverQueries {
             FROM pg_catalog.pg_type requested JOIN pg_catalog.pg_type t ON t.oid IN (requested.oid, requested.typelem)
             WHERE requested.oid = ANY ($1::oid[])
             ORDER BY depth DESC""";
+    private static final String JOOQ_DOMAINS = """
+            SELECT NULL::name AS nspname, typname, typnotnull, typdefault, typname, NULL::int4 AS character_maximum_length,
+                NULL::int4 AS numeric_precision, NULL::int4 AS numeric_scale, NULL::text[] AS src
+            FROM pg_catalog.pg_type WHERE typtype = 'd'""";
     private static final String EXPAND = "information_schema._pg_expandarray";
     private static final List<Rewrite> REWRITES = List.of(
             // pgJDBC: getPrimaryKeys, getIndexInfo and getBestRowIdentifier.
@@ -39,7 +43,15 @@ public final class DriverQueries {
                     Map.of("(" + EXPAND + "(i.indkey)).n", "generate_series(1, i.indnatts)")),
             new Rewrite(
                     "SELECT a.attname, a.atttypid, atttypmod FROM pg_catalog.pg_class ct\\b",
-                    Map.of(EXPAND + "(i.indkey) AS keys", "unnest(i.indkey) AS keys", "(i.keys).x", "i.keys")));
+                    Map.of(EXPAND + "(i.indkey) AS keys", "unnest(i.indkey) AS keys", "(i.keys).x", "i.keys")),
+            // jOOQ's code generator: the columns of a materialized view.
+            new Rewrite(
+                    "select \\(a.attname\\)::varchar as column_name,",
+                    Map.of(
+                            "information_schema._pg_truetypid(a.*, t.*)",
+                            "a.atttypid",
+                            "information_schema._pg_truetypmod(a.*, t.*)",
+                            "a.atttypmod")));
 
     private record Rewrite(Pattern start, Map<String, String> replacements) {
         Rewrite(String start, Map<String, String> replacements) {
@@ -54,11 +66,15 @@ public final class DriverQueries {
         if (text.startsWith("WITH RECURSIVE typeinfo_tree(") && text.contains("pg_catalog.pg_type AS t")) {
             return ASYNCPG_TYPES;
         }
+        if (text.startsWith(
+                "with recursive domains(domain_id, base_id, typbasetype, conname, src) as (select d.oid,")) {
+            return JOOQ_DOMAINS;
+        }
         String result = text;
         for (Rewrite rewrite : REWRITES) {
             if (rewrite.start.matcher(text).lookingAt()) {
                 for (Map.Entry<String, String> replacement : rewrite.replacements.entrySet()) {
-                    result = result.replaceFirst(Pattern.quote(replacement.getKey()), replacement.getValue());
+                    result = result.replace(replacement.getKey(), replacement.getValue());
                 }
             }
         }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,9 +24,13 @@ public final class PgCatalog {
 
     private PgCatalog() {}
 
-    /** {@code systemObjects} are the relations of other schemas, which {@code pg_class} lists too. */
-    public static List<CatalogTable> createTables(List<SystemObject> systemObjects) {
-        return Stream.concat(RelationTables.createTables(systemObjects).stream(), ServerTables.createTables().stream())
+    /** {@code systemRelations} supplies all built-in relations, including those returned here, for {@code pg_class} to list. */
+    public static List<CatalogTable> createTables(Supplier<List<SystemObject.Table>> systemRelations) {
+        return Stream.of(
+                        RelationTables.createTables(systemRelations),
+                        SequenceTables.createTables(),
+                        ServerTables.createTables())
+                .flatMap(List::stream)
                 .toList();
     }
 

@@ -10,6 +10,7 @@ import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionPrinter;
+import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +30,9 @@ final class RelationTables {
 
     private RelationTables() {}
 
-    static List<CatalogTable> createTables(List<SystemObject> systemObjects) {
+    static List<CatalogTable> createTables(Supplier<List<SystemObject.Table>> systemRelations) {
         Function<Catalog, Stream<CatalogRelation>> listAll = catalog -> Stream.concat(
-                CatalogRelation.listSystemRelations(systemObjects), CatalogRelation.listRelations(catalog));
+                CatalogRelation.listSystemRelations(systemRelations.get()), CatalogRelation.listRelations(catalog));
         return List.of(
                 defineTable(
                         "pg_class",
@@ -95,7 +97,7 @@ final class RelationTables {
 
     private static @Nullable Object[] describeRelation(CatalogRelation relation) {
         long accessMethod = switch (relation.kind()) {
-            case "v" -> 0;
+            case "v", "S" -> 0;
             case "i" -> ServerTables.INDEX_ACCESS_METHOD;
             default -> ServerTables.TABLE_ACCESS_METHOD;
         };
@@ -119,7 +121,7 @@ final class RelationTables {
     private static @Nullable Object[] describeAttribute(CatalogRelation relation, int index) {
         ColumnDefinition column = relation.columns().get(index);
         SqlType type = column.type();
-        String identity = column.sequenceId() == null ? "" : column.generatedAlways() ? "a" : "d";
+        String identity = column.sequenceId() == null || column.serial() ? "" : column.generatedAlways() ? "a" : "d";
         return listValues(
                 relation.oid(),
                 column.name(),
@@ -129,14 +131,25 @@ final class RelationTables {
                 TypeNames.getTypeModifier(type),
                 type.isArray() ? 1 : 0,
                 column.notNull(),
-                column.defaultValue() != null,
+                formatDefault(relation, column) != null,
                 identity);
     }
 
     private static @Nullable Object[] describeDefault(CatalogRelation relation, int index) {
-        Expression value = relation.columns().get(index).defaultValue();
         return listValues(
-                relation.oid(), index + 1, value == null ? null : ExpressionPrinter.printExpression(value, _ -> "?"));
+                relation.oid(),
+                index + 1,
+                formatDefault(relation, relation.columns().get(index)));
+    }
+
+    /** ORMs recognize a serial column by this form of its default. */
+    private static @Nullable String formatDefault(CatalogRelation relation, ColumnDefinition column) {
+        if (column.sequenceId() != null && column.serial()) {
+            String sequenceName = Texts.quoteIdentifier(ObjectIds.getSequenceName(relation.name(), column));
+            return "nextval(" + Texts.quoteLiteral(sequenceName) + "::regclass)";
+        }
+        Expression value = column.defaultValue();
+        return value == null ? null : ExpressionPrinter.printExpression(value, _ -> "?");
     }
 
     private static @Nullable Object[] describeIndex(CatalogRelation relation, CatalogRelation.Index index) {
@@ -149,7 +162,7 @@ final class RelationTables {
                 width,
                 index.isUnique(),
                 index.isPrimary(),
-                relation.getKey(index),
+                relation.getAttributeNumbers(index.columns()),
                 zeros,
                 zeros);
     }
@@ -158,14 +171,14 @@ final class RelationTables {
         List<Constraint> constraints = new ArrayList<>();
         for (CatalogRelation relation : CatalogRelation.listRelations(catalog).toList()) {
             for (CatalogRelation.Index index : relation.indexes()) {
-                if (index.isUnique()) {
+                if (index.isConstraint()) {
                     constraints.add(new Constraint(
                             FIRST_CONSTRAINT_OID + constraints.size(),
                             index.name(),
                             index.isPrimary() ? "p" : "u",
                             relation.oid(),
                             index.oid(),
-                            relation.getKey(index),
+                            relation.getAttributeNumbers(index.columns()),
                             null,
                             (index.isPrimary() ? "PRIMARY KEY " : "UNIQUE ") + index.formatColumns()));
                 }
@@ -177,7 +190,7 @@ final class RelationTables {
                         "c",
                         relation.oid(),
                         0,
-                        null,
+                        check.columns().isEmpty() ? null : relation.getAttributeNumbers(check.columns()),
                         check.predicateText(),
                         "CHECK (" + check.predicateText() + ")"));
             }

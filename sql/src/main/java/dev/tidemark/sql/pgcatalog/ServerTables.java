@@ -5,13 +5,13 @@ import static dev.tidemark.sql.pgcatalog.CatalogTable.defineTable;
 import static dev.tidemark.sql.pgcatalog.CatalogTable.listValues;
 
 import com.google.common.base.Splitter;
-import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.function.TypeCategory;
+import dev.tidemark.sql.function.TypeFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -32,7 +32,6 @@ final class ServerTables {
     private static final String EMPTY_TABLES = """
             pg_auth_members: roleid oid, member oid, grantor oid, admin_option bool, inherit_option bool, set_option bool
             pg_collation: oid oid, collname name, collnamespace oid
-            pg_depend: classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype "char"
             pg_description: objoid oid, classoid oid, objsubid int4, description text
             pg_enum: oid oid, enumtypid oid, enumsortorder float4, enumlabel name
             pg_extension: oid oid, extname name, extnamespace oid, extversion text
@@ -40,13 +39,12 @@ final class ServerTables {
             pg_opclass: oid oid, opcname name, opcdefault bool
             pg_partitioned_table: partrelid oid, partstrat "char"
             pg_policy: oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles _oid, polqual text, polwithcheck text
-            pg_proc: oid oid, proname name, pronamespace oid, proowner oid, prokind "char", prorettype oid
+            pg_proc: oid oid, proname name, pronamespace oid, proowner oid, prokind "char", prorettype oid, proretset bool, proargmodes _char
             pg_publication: oid oid, pubname name, puballtables bool
             pg_publication_namespace: oid oid, pnpubid oid, pnnspid oid
             pg_publication_rel: oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector
             pg_range: rngtypid oid, rngsubtype oid, rngmultitypid oid
             pg_rewrite: oid oid, rulename name, ev_class oid, ev_enabled "char"
-            pg_sequence: seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool
             pg_statistic_ext: oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int2, stxkind _char
             pg_tablespace: oid oid, spcname name
             pg_trigger: oid oid, tgrelid oid, tgparentid oid, tgname name, tgenabled "char", tgisinternal bool, tgconstraint oid
@@ -58,7 +56,7 @@ final class ServerTables {
         List<CatalogTable> tables = new ArrayList<>(List.of(
                 defineTable(
                         "pg_type",
-                        "oid oid, typname name, typlen int2, typtype \"char\", typcategory \"char\", typispreferred bool, typelem oid, typarray oid, typinput regproc, typdelim \"char\"",
+                        "oid oid, typname name, typlen int2, typtype \"char\", typcategory \"char\", typispreferred bool, typelem oid, typarray oid, typinput regproc, typoutput regproc, typreceive regproc, typsend regproc, typdelim \"char\"",
                         """
                         typnamespace oid=11, typowner oid=10, typisdefined bool=t, typrelid oid=0, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1,
                         typndims int4=0, typcollation oid=0, typdefault text, typacl _text""",
@@ -108,9 +106,6 @@ final class ServerTables {
         TypeKind kind = type.kind();
         TypeCategory category = TypeCategory.getCategory(type);
         boolean isPseudo = category == TypeCategory.PSEUDO || category == TypeCategory.UNKNOWN;
-        Row inputFunction = type.isArray()
-                ? Row.of(ObjectIds.ARRAY_INPUT_FUNCTION, "array_in")
-                : Row.of(0L, kind.getCatalogName() + "in");
         return listValues(
                 type.getOid(),
                 (type.isArray() ? "_" : "") + kind.getCatalogName(),
@@ -120,7 +115,10 @@ final class ServerTables {
                 TypeCategory.isPreferred(type),
                 type.isArray() ? kind.getOid() : 0,
                 type.isArray() ? 0 : kind.getArrayOid(),
-                inputFunction,
+                TypeFunction.IN.getIdentifier(type),
+                TypeFunction.OUT.getIdentifier(type),
+                TypeFunction.RECV.getIdentifier(type),
+                TypeFunction.SEND.getIdentifier(type),
                 ",");
     }
 

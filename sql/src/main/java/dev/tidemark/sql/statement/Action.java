@@ -70,6 +70,9 @@ public sealed interface Action {
             List<DdlStep> steps, @Nullable DdlStep undo, Map<String, Optional<String>> settings, boolean administrative)
             implements Action {}
 
+    /** Opens a cursor over the rows of {@code plan}. It is {@code held} if it stays open after its transaction commits. */
+    record Declare(String name, boolean held, StatementPlan.Query plan, List<ResultColumn> columns) implements Action {}
+
     record Session(SessionCommand command) implements Action {}
 
     /** The text, text and boolean arguments of one {@code set_config} call. */

@@ -85,6 +85,10 @@ final class DataStatementPlanner {
                 yield new Action.CopyOut(
                         planQuery(query), describeColumns(query), CopyOptions.parseOptions(copy.options()));
             }
+            case DataStatement.Declare declare -> {
+                BoundQuery query = binder.bindQuery(declare.query());
+                yield new Action.Declare(declare.name(), declare.held(), planQuery(query), describeColumns(query));
+            }
             case DataStatement.Explain explain -> {
                 Action action = planAction(explain.statement());
                 columns = EXPLAIN_COLUMNS;
@@ -195,6 +199,6 @@ final class DataStatementPlanner {
     }
 
     private static List<ResultColumn> describeColumns(BoundQuery query) {
-        return Binder.describeColumns(query.names(), query.outputs());
+        return Binder.describeColumns(query.names(), query.outputs(), query.origins());
     }
 }

@@ -63,4 +63,7 @@ public sealed interface DataStatement extends StatementNode {
             @Nullable String constraintName,
             List<Assignment> assignments,
             @Nullable ExpressionNode where) {}
+
+    /** DECLARE. The cursor is {@code held} if it stays open after its transaction commits. */
+    record Declare(String name, boolean held, QueryNode query) implements DataStatement {}
 }

@@ -54,6 +54,9 @@ public sealed interface SessionCommand extends StatementNode {
             Definition.@Nullable ObjectKind kind,
             @Nullable String columnName) implements SessionCommand {}
 
+    /** Returns the next {@code rowCount} rows of a cursor. */
+    record Fetch(String name, long rowCount) implements SessionCommand {}
+
     /** UNLISTEN or SET CONSTRAINTS, which have nothing to do. */
     record NoOperation() implements SessionCommand {}
 

@@ -11,10 +11,16 @@ CREATE FUNCTION pg_catalog.pg_get_constraintdef(oid, bool) RETURN pg_catalog.pg_
 CREATE FUNCTION pg_catalog.pg_get_viewdef(oid) RETURN pg_catalog.pg_get_indexdef($1);
 CREATE FUNCTION pg_catalog.pg_get_viewdef(oid, bool) RETURN pg_catalog.pg_get_indexdef($1);
 CREATE FUNCTION pg_catalog.pg_get_userbyid(oid) RETURN (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1);
+CREATE FUNCTION pg_catalog.pg_get_serial_sequence(text, text) RETURN
+    (SELECT 'public.' || d.objid::regclass::text
+    FROM pg_catalog.pg_depend d JOIN pg_catalog.pg_attribute a ON a.attrelid = d.refobjid AND a.attnum = d.refobjsubid
+    WHERE d.refobjid = $1::regclass AND a.attname = $2);
+CREATE FUNCTION pg_catalog.nameconcatoid(name, oid) RETURN ($1 || '_' || $2::text)::name;
+CREATE FUNCTION pg_catalog.pg_is_other_temp_schema(oid) RETURN false;
 CREATE FUNCTION pg_catalog.pg_encoding_to_char(int4) RETURN CASE WHEN $1 = 6 THEN 'UTF8' ELSE '' END::name;
 
--- Everything is in the search path but the relations of the schema tidemark, whose OIDs are below those of users' relations.
-CREATE FUNCTION pg_catalog.pg_table_is_visible(oid) RETURN $1 >= 16384;
+-- Everything is in the search path but the relations of information_schema and tidemark, whose OIDs ObjectIds assigns.
+CREATE FUNCTION pg_catalog.pg_table_is_visible(oid) RETURN $1 NOT BETWEEN 14000 AND 16383;
 CREATE FUNCTION pg_catalog.pg_collation_is_visible(oid) RETURN $1 IS NOT NULL;
 CREATE FUNCTION pg_catalog.pg_type_is_visible(oid) RETURN $1 IS NOT NULL;
 CREATE FUNCTION pg_catalog.pg_function_is_visible(oid) RETURN $1 IS NOT NULL;
@@ -29,7 +35,6 @@ CREATE FUNCTION pg_catalog.pg_size_pretty(int8) RETURN $1 || ' bytes';
 CREATE FUNCTION pg_catalog.pg_partition_ancestors(regclass) RETURN unnest(NULL::regclass[]);
 CREATE FUNCTION pg_catalog.pg_relation_is_publishable(regclass) RETURN false;
 CREATE FUNCTION pg_catalog.pg_get_ruledef(oid, bool) RETURN NULL::text;
-CREATE FUNCTION pg_catalog.pg_get_serial_sequence(text, text) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_get_statisticsobjdef_columns(oid) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_get_function_result(oid) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_get_function_arguments(oid) RETURN NULL::text;
@@ -57,37 +62,57 @@ CREATE VIEW pg_catalog.pg_indexes AS
         pg_catalog.pg_get_indexdef(c.oid) AS indexdef
     FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class t ON t.oid = i.indrelid JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid;
 
+-- These take the OID of a type and its modifier.
+CREATE FUNCTION information_schema._pg_char_max_length(oid, int4) RETURN
+    CASE WHEN $1 IN ('varchar'::regtype::oid, 'bpchar'::regtype::oid) THEN nullif($2, -1) - 4 END;
+CREATE FUNCTION information_schema._pg_numeric_precision(oid, int4) RETURN
+    CASE $1::regtype::text WHEN 'smallint' THEN 16 WHEN 'integer' THEN 32 WHEN 'bigint' THEN 64 WHEN 'real' THEN 24
+        WHEN 'double precision' THEN 53 WHEN 'numeric' THEN (nullif($2, -1) - 4) >> 16 END;
+CREATE FUNCTION information_schema._pg_numeric_scale(oid, int4) RETURN
+    CASE WHEN $1::regtype::text IN ('smallint', 'integer', 'bigint') THEN 0
+        WHEN $1::regtype::text = 'numeric' THEN (nullif($2, -1) - 4) & 65535 END;
+
 CREATE VIEW information_schema.schemata AS
     SELECT current_database() AS catalog_name, nspname AS schema_name, pg_catalog.pg_get_userbyid(nspowner) AS schema_owner
     FROM pg_catalog.pg_namespace;
 
 CREATE VIEW information_schema.tables AS
-    SELECT current_database() AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+    SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname AS table_name,
         CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
         CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
-    FROM pg_catalog.pg_class WHERE relkind IN ('r', 'v') AND relnamespace = 2200;
+    FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v') AND n.nspname <> 'tidemark';
 
 CREATE VIEW information_schema.views AS
     SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name, definition AS view_definition
     FROM pg_catalog.pg_views;
 
 CREATE VIEW information_schema.columns AS
-    SELECT current_database() AS table_catalog, 'public'::name AS table_schema, c.relname AS table_name, a.attname AS column_name,
+    SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name, a.attname AS column_name,
         a.attnum::int4 AS ordinal_position, d.adbin AS column_default, CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
         CASE WHEN t.typelem <> 0 THEN 'ARRAY' ELSE format_type(t.oid, NULL) END AS data_type,
-        CASE WHEN t.typname IN ('varchar', 'bpchar') THEN nullif(a.atttypmod, -1) - 4 END AS character_maximum_length,
-        CASE WHEN t.typname IN ('int2', 'int4', 'int8') THEN t.typlen * 8 WHEN t.typname = 'float4' THEN 24 WHEN t.typname = 'float8' THEN 53
-            WHEN t.typname = 'numeric' THEN (nullif(a.atttypmod, -1) - 4) >> 16 END AS numeric_precision,
-        CASE WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0
-            WHEN t.typname = 'numeric' THEN (nullif(a.atttypmod, -1) - 4) & 65535 END AS numeric_scale,
+        information_schema._pg_char_max_length(t.oid, a.atttypmod) AS character_maximum_length,
+        CASE WHEN t.typname IN ('text', 'varchar', 'bpchar') THEN coalesce((nullif(a.atttypmod, -1) - 4) * 4, 1 << 30) END AS character_octet_length,
+        information_schema._pg_numeric_precision(t.oid, a.atttypmod) AS numeric_precision,
+        CASE WHEN t.typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2 WHEN t.typname = 'numeric' THEN 10 END AS numeric_precision_radix,
+        information_schema._pg_numeric_scale(t.oid, a.atttypmod) AS numeric_scale,
         CASE WHEN t.typname = 'date' THEN 0
             WHEN t.typcategory IN ('D', 'T') THEN coalesce(nullif(a.atttypmod, -1) & 65535, 6) END AS datetime_precision,
+        NULL::text AS interval_type, NULL::int4 AS interval_precision,
+        NULL::name AS character_set_catalog, NULL::name AS character_set_schema, NULL::name AS character_set_name,
+        NULL::name AS collation_catalog, NULL::name AS collation_schema, NULL::name AS collation_name,
+        NULL::name AS domain_catalog, NULL::name AS domain_schema, NULL::name AS domain_name,
         current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema, t.typname AS udt_name,
-        CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
-        CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END AS identity_generation, 'NEVER' AS is_generated
+        NULL::name AS scope_catalog, NULL::name AS scope_schema, NULL::name AS scope_name, NULL::int4 AS maximum_cardinality,
+        a.attnum::text AS dtd_identifier, 'NO' AS is_self_referencing, CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
+        CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END AS identity_generation, s.seqstart::text AS identity_start,
+        s.seqincrement::text AS identity_increment, s.seqmax::text AS identity_maximum, s.seqmin::text AS identity_minimum,
+        'NO' AS identity_cycle, 'NEVER' AS is_generated, NULL::text AS generation_expression,
+        CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
     FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
-        LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
-    WHERE c.relkind IN ('r', 'v') AND c.relnamespace = 2200;
+        JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+        LEFT JOIN (pg_catalog.pg_depend o JOIN pg_catalog.pg_sequence s ON s.seqrelid = o.objid AND o.deptype = 'i')
+            ON o.refobjid = a.attrelid AND o.refobjsubid = a.attnum
+    WHERE c.relkind IN ('r', 'v') AND n.nspname <> 'tidemark';
 
 CREATE VIEW information_schema.table_constraints AS
     SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, k.conname AS constraint_name,
@@ -99,6 +124,45 @@ CREATE VIEW information_schema.table_constraints AS
 CREATE VIEW information_schema.key_column_usage AS
     SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, k.conname AS constraint_name,
         current_database() AS table_catalog, 'public'::name AS table_schema, c.relname AS table_name, a.attname AS column_name,
-        array_position(k.conkey, a.attnum) AS ordinal_position
+        array_position(k.conkey, a.attnum) AS ordinal_position, NULL::int4 AS position_in_unique_constraint
+    FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = k.conrelid
+        JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum = ANY (k.conkey)
+    WHERE k.contype <> 'c';
+
+CREATE VIEW information_schema.constraint_column_usage AS
+    SELECT current_database() AS table_catalog, 'public'::name AS table_schema, c.relname AS table_name, a.attname AS column_name,
+        current_database() AS constraint_catalog, 'public'::name AS constraint_schema, k.conname AS constraint_name
     FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = k.conrelid
         JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum = ANY (k.conkey);
+
+CREATE VIEW information_schema.check_constraints AS
+    SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, conname AS constraint_name, conbin AS check_clause
+    FROM pg_catalog.pg_constraint WHERE contype = 'c';
+
+-- As in PostgreSQL, the sequence of an identity column is not listed.
+CREATE VIEW information_schema.sequences AS
+    SELECT current_database() AS sequence_catalog, 'public'::name AS sequence_schema, c.relname AS sequence_name,
+        format_type(s.seqtypid, NULL) AS data_type, information_schema._pg_numeric_precision(s.seqtypid, -1) AS numeric_precision,
+        2 AS numeric_precision_radix, 0 AS numeric_scale, s.seqstart::text AS start_value, s.seqmin::text AS minimum_value,
+        s.seqmax::text AS maximum_value, s.seqincrement::text AS increment, 'NO' AS cycle_option
+    FROM pg_catalog.pg_sequence s JOIN pg_catalog.pg_class c ON c.oid = s.seqrelid JOIN pg_catalog.pg_depend d ON d.objid = s.seqrelid
+    WHERE d.deptype <> 'i';
+
+-- There are no generated columns, foreign keys or user-defined functions.
+CREATE VIEW information_schema.column_column_usage AS
+    SELECT NULL::name AS table_catalog, NULL::name AS table_schema, NULL::name AS table_name, NULL::name AS column_name,
+        NULL::name AS dependent_column
+    WHERE false;
+
+CREATE VIEW information_schema.referential_constraints AS
+    SELECT NULL::name AS constraint_catalog, NULL::name AS constraint_schema, NULL::name AS constraint_name,
+        NULL::name AS unique_constraint_catalog, NULL::name AS unique_constraint_schema, NULL::name AS unique_constraint_name,
+        NULL::text AS match_option, NULL::text AS update_rule, NULL::text AS delete_rule
+    WHERE false;
+
+CREATE VIEW information_schema.routines AS
+    SELECT NULL::name AS specific_catalog, NULL::name AS specific_schema, NULL::name AS specific_name, NULL::name AS routine_catalog,
+        NULL::name AS routine_schema, NULL::name AS routine_name, NULL::text AS routine_type, NULL::text AS data_type,
+        NULL::int4 AS character_maximum_length, NULL::int4 AS numeric_precision, NULL::int4 AS numeric_scale,
+        NULL::name AS type_udt_schema, NULL::name AS type_udt_name, NULL::text AS routine_definition
+    WHERE false;
