@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** Runs client programs. {@code bin/test} installs Python and {@code node_modules} under PostgreSQL's prefix. */
 final class ClientPrograms {
     static final Path HOME = Path.of(System.getProperty("tidemark.home"));
+    static final Path RESOURCES = HOME.resolve("system-tests/src/test/resources/clients");
 
     private ClientPrograms() {}
 

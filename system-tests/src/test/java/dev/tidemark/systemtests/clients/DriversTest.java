@@ -47,10 +47,7 @@ class DriversTest {
     @ParameterizedTest
     @CsvSource({"python3, check_psycopg.py", "python3, check_asyncpg.py", "node, check_node_postgres.cjs"})
     void driverPassesItsChecks(String interpreter, String script) throws Exception {
-        runProgram(
-                interpreter,
-                HOME.resolve("system-tests/src/test/resources/clients").resolve(script),
-                url);
+        runProgram(interpreter, ClientPrograms.RESOURCES.resolve(script), url);
     }
 
     @Test

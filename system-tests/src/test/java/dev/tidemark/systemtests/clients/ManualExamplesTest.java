@@ -57,8 +57,8 @@ class ManualExamplesTest extends ThreeNodeFixture {
                 .results()
                 .map(block -> block.group(1))
                 .collect(Collectors.joining());
-        String users =
-                "DROP USER IF EXISTS dispatch;\n" + (examples.contains("CREATE USER") ? "" : "CREATE USER dispatch;\n");
+        String users = "DROP USER IF EXISTS dispatch;\n"
+                + (examples.contains("CREATE USER dispatch") ? "" : "CREATE USER dispatch;\n");
         Path script = Files.writeString(
                 directory.resolve("examples.sql"),
                 users + examples.replaceAll("(?m)FROM STDIN.*$", "$0\nid,status\n1,late\n\\\\."));

@@ -1,0 +1,171 @@
+package dev.tidemark.systemtests.clients;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Drivers send Sync or Flush in the middle of these batches. Between BEGIN and COMMIT each is still one unit: it leaves
+ * nothing behind whichever statement fails, and everything if none does.
+ */
+class BatchBoundaryTest extends AtomicModeFixture {
+    private static final int NO_FAILURE = -1;
+
+    /** More executions than pgJDBC needs to switch to a server-side statement, which changes where it sends Sync. */
+    private static final int EXECUTION_COUNT = 8;
+
+    private PgBouncer pgBouncer;
+
+    enum Route {
+        DIRECT,
+        PGBOUNCER
+    }
+
+    @BeforeEach
+    void startPgBouncer(@TempDir Path directory) throws IOException {
+        pgBouncer = new PgBouncer(cluster.getSqlPort(1), directory);
+    }
+
+    @AfterEach
+    void stopPgBouncer() {
+        pgBouncer.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void jdbcStatementOfThreeUpdatesIsOneUnit(Route route) throws SQLException {
+        try (Connection connection = beginTransaction(getUrl(route));
+                PreparedStatement updates = connection.prepareStatement("""
+                        UPDATE shipments SET dock = ?, version = version + 1 WHERE id = 1;
+                        UPDATE shipments SET dock = ?, eta = ?, version = version + 1 WHERE id = 2 RETURNING status;
+                        UPDATE shipments SET dock = ?, version = version + 1 WHERE id = 3""")) {
+            for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
+                for (int failingIndex = 0; failingIndex < 3; failingIndex++) {
+                    bindDocks(updates, failingIndex);
+                    assertRollsBack(connection, updates::execute);
+                    assertThat(sumVersions()).isEqualTo(3L * execution);
+                }
+                bindDocks(updates, NO_FAILURE);
+                updates.execute();
+                assertThat(sumVersions()).isEqualTo(3L * execution);
+                connection.commit();
+            }
+        }
+        assertThat(sumVersions()).isEqualTo(3L * EXECUTION_COUNT);
+    }
+
+    static Stream<Arguments> listJdbcBatches() {
+        return Stream.of(Route.values())
+                .flatMap(route -> Stream.of(
+                        Arguments.of(route, 250, "id", "extended"),
+                        Arguments.of(route, 10, "note", "extended"),
+                        Arguments.of(route, 10, "id", "simple")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listJdbcBatches")
+    void jdbcBatchIsOneUnit(Route route, int rowCount, String returnedColumn, String queryMode) throws SQLException {
+        executeAll(
+                administrator,
+                "DROP TABLE IF EXISTS assignments",
+                "CREATE TABLE assignments (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, dock int CHECK (dock > 0), note text DEFAULT 'new')");
+        try (Connection connection = beginTransaction(getUrl(route) + "&preferQueryMode=" + queryMode);
+                PreparedStatement insert = connection.prepareStatement(
+                        "INSERT INTO assignments (dock) VALUES (?)", new String[] {returnedColumn})) {
+            for (int failingIndex = 0; failingIndex < rowCount; failingIndex++) {
+                addRows(insert, rowCount, failingIndex);
+                assertRollsBack(connection, insert::executeBatch);
+                assertThat(readLong(administrator, "SELECT count(*) FROM assignments"))
+                        .as("rows after a failure at index %d", failingIndex)
+                        .isZero();
+            }
+            addRows(insert, rowCount, NO_FAILURE);
+            assertThat(insert.executeBatch()).hasSize(rowCount).containsOnly(1);
+            int keyCount = 0;
+            for (ResultSet keys = insert.getGeneratedKeys(); keys.next(); ) {
+                keyCount++;
+            }
+            assertThat(keyCount).isEqualTo(rowCount);
+            connection.commit();
+        }
+        assertThat(readLong(administrator, "SELECT count(*) FROM assignments")).isEqualTo(rowCount);
+    }
+
+    static Stream<Arguments> listScriptedBatches() {
+        return Stream.of(Route.values())
+                .flatMap(route -> Stream.of("sqlalchemy", "executemany", "pipeline", "libpq_flush", "asyncpg")
+                        .map(clientName -> Arguments.of(route, clientName)));
+    }
+
+    /** The script checks after each failure that nothing is left, and ends with a batch of 40 UPDATEs that succeeds. */
+    @ParameterizedTest
+    @MethodSource("listScriptedBatches")
+    void pythonBatchIsOneUnit(Route route, String clientName) throws Exception {
+        ClientPrograms.runProgram(
+                "python3",
+                ClientPrograms.RESOURCES.resolve("check_batches.py"),
+                clientName,
+                ClientPrograms.toLibpqUrl(getUrl(route)),
+                ClientPrograms.getLibpqUrl(cluster));
+        assertThat(sumVersions()).isEqualTo(40);
+    }
+
+    private String getUrl(Route route) {
+        return route == Route.DIRECT ? url : pgBouncer.getJdbcUrl();
+    }
+
+    private long sumVersions() throws SQLException {
+        return readLong(administrator, "SELECT sum(version) FROM shipments");
+    }
+
+    private static Connection beginTransaction(String url) throws SQLException {
+        Connection connection = DriverManager.getConnection(url);
+        connection.setAutoCommit(false);
+        return connection;
+    }
+
+    private static void assertRollsBack(Connection connection, ThrowingCallable batch) throws SQLException {
+        assertThatThrownBy(batch)
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        failure -> assertThat(failure.getSQLState()).isEqualTo("23514"));
+        connection.rollback();
+    }
+
+    private static void bindDocks(PreparedStatement updates, int failingIndex) throws SQLException {
+        updates.setInt(1, getDock(0, failingIndex));
+        updates.setInt(2, getDock(1, failingIndex));
+        updates.setTimestamp(3, Timestamp.valueOf("2027-01-02 03:04:05"));
+        updates.setInt(4, getDock(2, failingIndex));
+    }
+
+    private static void addRows(PreparedStatement insert, int rowCount, int failingIndex) throws SQLException {
+        for (int index = 0; index < rowCount; index++) {
+            insert.setInt(1, getDock(index, failingIndex));
+            insert.addBatch();
+        }
+    }
+
+    private static int getDock(int index, int failingIndex) {
+        return index == failingIndex ? 0 : 1;
+    }
+}

@@ -1,0 +1,113 @@
+package dev.tidemark.systemtests.clients;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two clients of PgBouncer share a server connection. The local request id of one never names a write of the other. */
+class PooledRequestIdTest extends AtomicModeFixture {
+    private static final String SET_ID = "SELECT set_config('tidemark.request_id', ?, true)";
+    private static final String UPDATE = "UPDATE shipments SET version = version + 1 WHERE id = 1";
+
+    private PgBouncer pgBouncer;
+    private Connection owner;
+    private Connection other;
+    private String requestId;
+
+    @BeforeEach
+    void connect(@TempDir Path directory) throws IOException, SQLException {
+        pgBouncer = new PgBouncer(cluster.getSqlPort(1), directory);
+        owner = DriverManager.getConnection(pgBouncer.getJdbcUrl() + "&prepareThreshold=0");
+        other = DriverManager.getConnection(pgBouncer.getJdbcUrl() + "&prepareThreshold=0");
+        requestId = "timed:" + System.currentTimeMillis() + ":" + UUID.randomUUID();
+    }
+
+    @AfterEach
+    void disconnect() throws SQLException {
+        owner.close();
+        other.close();
+        pgBouncer.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void appliesAResubmissionOnceAndTheOtherClientsWritesEachTime(boolean autoCommit) throws SQLException {
+        owner.setAutoCommit(autoCommit);
+        for (int attempt = 1; attempt <= 3; attempt++) {
+            executeWithId(UPDATE);
+            if (!autoCommit) {
+                owner.commit();
+            }
+            executeAll(other, UPDATE);
+            assertThat(readVersion()).isEqualTo(1 + attempt);
+        }
+        assertThat(readStatus()).isEqualTo("committed");
+    }
+
+    @Test
+    void endsTheIdWithAPipelineThatDoesNotWrite() throws SQLException {
+        executeWithId("SELECT 1 FROM shipments");
+        assertIdIsUnused();
+    }
+
+    @Test
+    void endsTheIdWithAFailure() throws SQLException {
+        assertThatThrownBy(() -> executeWithId("UPDATE shipments SET dock = 0")).hasMessageContaining("dock_check");
+        assertIdIsUnused();
+    }
+
+    @Test
+    void endsTheIdWithARollback() throws SQLException {
+        owner.setAutoCommit(false);
+        executeWithId(UPDATE);
+        owner.rollback();
+        assertIdIsUnused();
+    }
+
+    @Test
+    void endsTheIdWithATransactionThatDoesNotWrite() throws SQLException {
+        owner.setAutoCommit(false);
+        executeWithId("SELECT 1 FROM shipments");
+        owner.commit();
+        assertIdIsUnused();
+    }
+
+    private void executeWithId(String sql) throws SQLException {
+        try (PreparedStatement statement = owner.prepareStatement(SET_ID + "; " + sql)) {
+            statement.setString(1, requestId);
+            statement.execute();
+        }
+    }
+
+    private void assertIdIsUnused() throws SQLException {
+        executeAll(other, UPDATE);
+        assertThat(readVersion()).isEqualTo(1);
+        assertThat(readStatus()).isEqualTo("not_committed");
+    }
+
+    private long readVersion() throws SQLException {
+        return readLong(administrator, "SELECT version FROM shipments WHERE id = 1");
+    }
+
+    private String readStatus() throws SQLException {
+        return listRows(other, "SELECT status FROM tidemark.outcome('" + requestId + "')")
+                .getFirst()
+                .getFirst();
+    }
+}
