@@ -52,7 +52,7 @@ public record LockedRows(Relation.Scan scan, @Nullable Relation relation) {
                         .filter(scan -> !ColumnSets.collectIds(scan.columns()).intersects(excludedIds))
                         .map(scan -> new LockedRows(scan, hasColumns(scan, outputIds) ? relation : null))
                         .toList());
-        return new BoundQuery(relation, query.names(), query.outputs(), query.order());
+        return new BoundQuery(relation, query.names(), query.outputs(), query.order(), query.origins());
     }
 
     /** The locked rows are found by a plan of their own, whose LIMIT must keep the same rows as that of the statement. */
