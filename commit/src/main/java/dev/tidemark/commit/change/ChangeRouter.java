@@ -28,6 +28,8 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     private SizeBudget requestBudget;
     private boolean staged;
     private boolean complete;
+    /** The read-dependent write that follows blind ones in a split pipeline. TRUNCATE has several statements. */
+    private List<LiveStatement> secondTransaction = List.of();
 
     ChangeRouter(List<LiveStatement> statements, TransactionHost host, boolean mustStaySmall) {
         this.statements = statements;
@@ -46,6 +48,10 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         complete = true;
     }
 
+    void markSecondTransaction(int startIndex) {
+        secondTransaction = List.copyOf(statements.subList(startIndex, statements.size()));
+    }
+
     /** Counts again after statements were reset or removed. */
     void recountUpdates() {
         requestBudget = host.getLimits().createBudget();
@@ -62,7 +68,8 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         }
         if (!staged) {
             staged = true;
-            forEachUpdate(removeDiscarded(statements), host::stageUpdate);
+            removeDiscarded(statements)
+                    .forEach(statement -> forEachUpdate(List.of(statement), update -> stageUpdate(statement, update)));
         }
     }
 
@@ -104,7 +111,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         if (statement.isDiscarded()) {
             return;
         }
-        host.stageUpdate(update);
+        stageUpdate(statement, update);
         if (statement.getUpdates() != null) {
             retentionBudget.add(update.row());
             if (retentionBudget.isExceeded()
@@ -135,6 +142,14 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         if (requestBudget.isExceeded()) {
             startStaging();
         }
+    }
+
+    /** The first transaction is blind, so it has no updates after those of the second have begun. */
+    private void stageUpdate(LiveStatement statement, TableUpdate update) {
+        if (secondTransaction.contains(statement)) {
+            host.beginSecondTransaction();
+        }
+        host.stageUpdate(update);
     }
 
     private static List<LiveStatement> removeDiscarded(List<LiveStatement> statements) {

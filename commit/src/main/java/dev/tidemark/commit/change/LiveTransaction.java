@@ -82,6 +82,11 @@ public final class LiveTransaction implements AutoCloseable {
         }
     }
 
+    /** Declares that the statements from {@code startIndex} on get a later timestamp, also if the changes are staged. */
+    public void markSecondTransaction(int startIndex) {
+        router.markSecondTransaction(startIndex);
+    }
+
     /** Reads, in one round, what the statements that are not evaluated yet will certainly read. */
     public void prefetchReads() {
         List<ReadSpec> reads = new ArrayList<>();

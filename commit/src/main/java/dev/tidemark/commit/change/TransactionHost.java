@@ -24,6 +24,9 @@ public interface TransactionHost {
     /** Appends {@code update} to the transaction's stage. */
     void stageUpdate(TableUpdate update);
 
+    /** Notes that the updates which are staged from now on belong to the second transaction. Repeating it has no effect. */
+    default void beginSecondTransaction() {}
+
     /**
      * Lets workers evaluate {@code write} on further pages of its scan, until {@link #endDelegation}. The host stages their
      * changes and passes them to {@code listener}. A host that does nothing keeps delivering all rows.

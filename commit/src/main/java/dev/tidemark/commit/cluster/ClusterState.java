@@ -152,7 +152,7 @@ public record ClusterState(
                     setStage(
                             chunk.stageId(),
                             Objects.requireNonNull(stages.get(chunk.stageId())).withChunk(chunk.sequence()));
-                case ControlRecord.StageCommitted(long stageId) -> setStage(stageId, null);
+                case ControlRecord.StageCommitted committed -> setStage(committed.stageId(), null);
                 case ControlRecord.StageDropped(long stageId) -> setStage(stageId, null);
                 case ControlRecord.SequenceAdvanced sequence ->
                     sequences = copyWith(sequences, sequence.sequenceId(), sequence.allocatedCount());

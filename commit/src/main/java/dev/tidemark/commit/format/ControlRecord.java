@@ -3,6 +3,7 @@ package dev.tidemark.commit.format;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
+import org.jspecify.annotations.Nullable;
 
 /** A record that every log replica and every worker applies. */
 public sealed interface ControlRecord {
@@ -44,9 +45,23 @@ public sealed interface ControlRecord {
     @Tag(0x7E060549)
     record ChunkAppended(long stageId, int sequence) implements ControlRecord {}
 
-    /** Makes all chunks of the stage visible at the entry's last timestamp. */
+    /**
+     * Makes all chunks of the stage visible at the entry's last timestamp.
+     *
+     * @param firstPartTimestamp present if the stage holds two transactions. Its chunks then become visible at this earlier
+     *     timestamp, and those of its {@link PartitionRecord.Chunk#getSecondPartId second part} at the entry's last.
+     */
     @Tag(0x8FA7641F)
-    record StageCommitted(long stageId) implements ControlRecord {}
+    record StageCommitted(long stageId, @Nullable Long firstPartTimestamp) implements ControlRecord {
+        public StageCommitted(long stageId) {
+            this(stageId, null);
+        }
+
+        /** Returns the stage id of the chunks that become visible at the entry's last timestamp. */
+        public long getLastPartId() {
+            return firstPartTimestamp == null ? stageId : PartitionRecord.Chunk.getSecondPartId(stageId);
+        }
+    }
 
     @Tag(0xFE6FDF0F)
     record StageDropped(long stageId) implements ControlRecord {}

@@ -21,5 +21,10 @@ public sealed interface PartitionRecord {
      * @param updates the result of {@link LogFormat#writeUpdate} for each update
      */
     @Tag(0x1EB3F42B)
-    record Chunk(long stageId, int tableId, Bytes updates) implements PartitionRecord {}
+    record Chunk(long stageId, int tableId, Bytes updates) implements PartitionRecord {
+        /** Returns the id under which replicas keep the chunks of the second transaction of a stage. */
+        public static long getSecondPartId(long stageId) {
+            return -stageId;
+        }
+    }
 }

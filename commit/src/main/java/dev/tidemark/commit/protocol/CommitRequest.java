@@ -134,13 +134,14 @@ public record CommitRequest(
             int idHash,
             @Nullable TransactionId firstId,
             @Nullable Bytes signature) {
-        public static List<TransactionEnd> encode(List<Boundary> boundaries) {
+        /** A shared row of a stage means equal timestamps, as in release 0.2.0, so {@code isStaged} prevents sharing. */
+        public static List<TransactionEnd> encode(List<Boundary> boundaries, boolean isStaged) {
             List<TransactionEnd> ends = new ArrayList<>(boundaries.size());
             TransactionId firstId = null;
             int sharingCount = 0;
             for (Boundary boundary : boundaries) {
                 TransactionId id = boundary.id();
-                boolean sharesRow = firstId != null && id.equals(firstId.findFollower(sharingCount));
+                boolean sharesRow = !isStaged && firstId != null && id.equals(firstId.findFollower(sharingCount));
                 firstId = sharesRow ? firstId : id;
                 sharingCount = sharesRow ? sharingCount + 1 : 1;
                 // A duplicate or a barrier has all session ids of a request, so the first can stand for its followers.
@@ -159,11 +160,11 @@ public record CommitRequest(
     }
 
     /**
-     * The stage that holds all changes. Its transactions share one timestamp.
+     * The stage that holds all changes, of one transaction or of two.
      *
      * @param chunkCount how many chunks were appended before this request
      * @param keyBounds by table id, the bounds of the primary keys that the stage changes
-     * @param finalChunks the updates that were not appended yet
+     * @param finalChunks the updates of the last transaction that were not appended yet
      */
     public record StageCommit(
             long stageId,

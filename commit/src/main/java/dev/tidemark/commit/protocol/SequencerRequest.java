@@ -23,8 +23,13 @@ public sealed interface SequencerRequest
     /** Opens a stage, whose id is the timestamp of the response. */
     record OpenStage(long gatewayInstance) implements SequencerRequest {}
 
-    /** Appends chunks under one sequence number. Repeating it has no effect. */
-    record AppendChunk(long stageId, int sequence, List<ChunkData> chunks) implements SequencerRequest {}
+    /**
+     * Appends chunks under one sequence number. Repeating it has no effect.
+     *
+     * @param isSecondPart whether they belong to the second of two transactions that the stage holds
+     */
+    record AppendChunk(long stageId, int sequence, List<ChunkData> chunks, boolean isSecondPart)
+            implements SequencerRequest {}
 
     /** Hands out the next {@code count} values of a sequence. The value of the response is the first of them. */
     record AllocateSequence(int sequenceId, int count) implements SequencerRequest {}

@@ -82,7 +82,7 @@ final class Ledger {
         int markedCount = 0;
         for (int index = 0; index < committedCount; index++) {
             TransactionEnd transaction = transactions.get(index);
-            long timestamp = stage != null && index > 0 ? timestamps.getFirst() : takeTimestamp();
+            long timestamp = takeTimestamp();
             List<EncodedEffect> effects = result.listCommittedEffects(request, startIndex, transaction.endIndex());
             appendChanges(timestamp, merger.merge(effects));
             if (transaction.firstId() != null) {
@@ -107,7 +107,7 @@ final class Ledger {
             startIndex = transaction.endIndex();
         }
         if (result.error() == null && stage != null) {
-            commitStage(stage, result.corrections());
+            commitStage(stage, timestamps.size() > 1 ? timestamps.getFirst() : null, result.corrections());
         }
         if (result.error() == null && request.newCatalog() != null) {
             appendControl(new ControlRecord.CatalogChanged(request.newCatalog()));
@@ -170,10 +170,14 @@ final class Ledger {
         return state.topology().getPartitionCount();
     }
 
-    private void commitStage(CommitRequest.StageCommit stage, List<SequencerRequest.ChunkData> corrections) {
-        appendChunks(stage.stageId(), stage.finalChunks());
-        appendChunks(stage.stageId(), corrections);
-        appendControl(new ControlRecord.StageCommitted(stage.stageId()));
+    private void commitStage(
+            CommitRequest.StageCommit stage,
+            @Nullable Long firstPartTimestamp,
+            List<SequencerRequest.ChunkData> corrections) {
+        ControlRecord.StageCommitted record = new ControlRecord.StageCommitted(stage.stageId(), firstPartTimestamp);
+        appendChunks(record.getLastPartId(), stage.finalChunks());
+        appendChunks(record.getLastPartId(), corrections);
+        appendControl(record);
         stage.keyBounds().forEach((tableId, bounds) -> tail.invalidateKeys(tableId, getLastTimestamp(), bounds));
         corrections.forEach(chunk -> tail.invalidateTable(chunk.tableId(), getLastTimestamp()));
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
@@ -266,7 +267,11 @@ public final class Sequencer {
         }
         if (!stage.hasChunk(request.sequence())) {
             metrics.chunks().increment();
-            ledger.appendChunks(request.stageId(), request.chunks());
+            ledger.appendChunks(
+                    request.isSecondPart()
+                            ? PartitionRecord.Chunk.getSecondPartId(request.stageId())
+                            : request.stageId(),
+                    request.chunks());
             ledger.appendControl(new ControlRecord.ChunkAppended(request.stageId(), request.sequence()));
         }
         return new Done(ledger.takeTimestamp(), 0);

@@ -204,10 +204,12 @@ final class SequencerFixture implements SequencerClock {
                             null)),
                     Map.of(),
                     null,
-                    CommitRequest.TransactionEnd.encode(IntStream.rangeClosed(0, followerCount)
-                            .mapToObj(index ->
-                                    new CommitRequest.Boundary(1, index == 0 ? id : id.findFollower(index), true))
-                            .toList()),
+                    CommitRequest.TransactionEnd.encode(
+                            IntStream.rangeClosed(0, followerCount)
+                                    .mapToObj(index -> new CommitRequest.Boundary(
+                                            1, index == 0 ? id : id.findFollower(index), true))
+                                    .toList(),
+                            stage != null),
                     stage,
                     null,
                     reservation,

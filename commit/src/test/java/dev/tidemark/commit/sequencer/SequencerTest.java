@@ -283,7 +283,8 @@ class SequencerTest {
         log.submit(new SequencerRequest.AppendChunk(
                 stageId,
                 sequence,
-                List.of(new SequencerRequest.ChunkData(0, SequencerFixture.TABLE.id(), Bytes.EMPTY))));
+                List.of(new SequencerRequest.ChunkData(0, SequencerFixture.TABLE.id(), Bytes.EMPTY)),
+                false));
     }
 
     private static void assertResponse(RequestDraft request, Class<? extends SequencerResponse> expectedType) {

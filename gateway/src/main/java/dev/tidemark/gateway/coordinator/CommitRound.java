@@ -71,6 +71,10 @@ final class CommitRound {
     RoundResult run() {
         state.setPhase(Progress.Phase.READING);
         live.markComplete();
+        // A round with more transactions than these two stays small.
+        if (boundaries.size() == 2) {
+            live.markSecondTransaction(boundaries.getFirst().endIndex());
+        }
         if (mayScan()) {
             RoundResult recorded = outcomes.replayIfRecorded(outcomes.startRead());
             if (recorded != null) {

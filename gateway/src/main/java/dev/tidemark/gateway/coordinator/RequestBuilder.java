@@ -72,8 +72,8 @@ final class RequestBuilder {
                 statements,
                 plans.isEmpty() ? Map.of() : plans,
                 live.getError(),
-                CommitRequest.TransactionEnd.encode(boundaries),
-                live.isStaged() ? workspace.openStage().createCommit() : null,
+                CommitRequest.TransactionEnd.encode(boundaries, live.isStaged()),
+                live.isStaged() ? workspace.openStage().createCommit(boundaries.size() > 1) : null,
                 newCatalog,
                 reservation,
                 workspace.getLocks());

@@ -76,6 +76,7 @@ final class Stage {
     private long validatedTimestamp;
     private long unpreparedBytes;
     private long nextSendNanos;
+    private boolean inSecondPart;
     private long peakBufferedBytes;
     private long pendingBytes;
     private long unvalidatedBytes;
@@ -196,7 +197,18 @@ final class Stage {
         cancellation.get().await(CompletableFuture.allOf(calls).handle((_, _) -> true));
     }
 
-    CommitRequest.StageCommit createCommit() {
+    /** Makes all further updates those of a second transaction, which commits at the timestamp after the first. */
+    void beginSecondPart() {
+        if (!inSecondPart) {
+            flushChunks(0);
+            inSecondPart = true;
+        }
+    }
+
+    CommitRequest.StageCommit createCommit(boolean hasTwoTransactions) {
+        if (hasTwoTransactions) {
+            beginSecondPart();
+        }
         flushChunks();
         return new CommitRequest.StageCommit(id, chunkCount, buffers.getKeyBounds(), buffers.copyChunks());
     }
@@ -236,7 +248,7 @@ final class Stage {
         long byteCount =
                 chunks.stream().mapToLong(chunk -> chunk.updates().getLength()).sum();
         waitForThrottle(byteCount);
-        SequencerRequest.AppendChunk request = new SequencerRequest.AppendChunk(id, chunkCount, chunks);
+        SequencerRequest.AppendChunk request = new SequencerRequest.AppendChunk(id, chunkCount, chunks, inSecondPart);
         chunkCount = request.sequence() + 1;
         unpreparedBytes += byteCount;
         pendingChunks.add(new PendingChunk(request, sequencer.startCall(request), byteCount));

@@ -208,6 +208,11 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     @Override
+    public void beginSecondTransaction() {
+        openStage().beginSecondPart();
+    }
+
+    @Override
     public void startDelegation(RowLocalWrite write, Consumer<EncodedChanges> listener) {
         state.getSource().setDelegation(new ClusterSource.Delegation(write, changes -> {
             openStage().addChanges(changes, live.getCatalog());

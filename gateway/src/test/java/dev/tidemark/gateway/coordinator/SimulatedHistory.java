@@ -10,6 +10,7 @@ import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,9 +20,9 @@ final class SimulatedHistory {
     private final List<Observation> observations = new ArrayList<>();
     private final List<Abort> aborts = new ArrayList<>();
     private final List<Locker> lockers = new ArrayList<>();
+    private final Set<Long> commitTimestamps = new HashSet<>();
     private long latestTimestamp;
     private long lastCommitTimestamp;
-    private int commitCount;
 
     /** At one timestamp the commits come first, because reads and errors hold in the state that they leave. */
     private record Observation(long timestamp, boolean isCommit, Consumer<LedgerModel> check) {}
@@ -41,12 +42,14 @@ final class SimulatedHistory {
     }
 
     int getCommitCount() {
-        return commitCount;
+        return commitTimestamps.size();
     }
 
     /** Records a commit. {@code results} has the rows of each operation, or null where the client did not learn them. */
     void recordCommit(long timestamp, List<Operation> operations, List<List<Row>> results) {
-        commitCount++;
+        assertThat(commitTimestamps.add(timestamp))
+                .as("timestamp %s is that of one transaction", timestamp)
+                .isTrue();
         lastCommitTimestamp = timestamp;
         add(timestamp, true, model -> replay(model, timestamp, operations, results));
     }

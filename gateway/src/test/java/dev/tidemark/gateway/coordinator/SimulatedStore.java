@@ -51,10 +51,11 @@ final class SimulatedStore {
             LogFormat.decodeSection(section.data()).forEach(record -> applyRecord(entry, section.partition(), record));
         }
         for (ControlRecord record : LogFormat.decodeControl(entry.control())) {
-            if (record instanceof ControlRecord.StageCommitted(long stageId)) {
-                stages.getOrDefault(stageId, Map.of())
-                        .forEach((tableId, rows) ->
-                                commitStaged(catalog.getTable(tableId), rows, entry.lastTimestamp()));
+            if (record instanceof ControlRecord.StageCommitted committed) {
+                if (committed.firstPartTimestamp() != null) {
+                    commitStage(committed.stageId(), committed.firstPartTimestamp());
+                }
+                commitStage(committed.getLastPartId(), entry.lastTimestamp());
             } else if (record instanceof ControlRecord.CatalogChanged(Catalog newCatalog)) {
                 catalog = newCatalog;
             }
@@ -91,7 +92,10 @@ final class SimulatedStore {
         TableDefinition table = catalog.getTable(request.tableId());
         Multiset<Bytes> keyCounts = new Multiset<>();
         listRows(table.id(), request.timestamp()).forEach(row -> keyCounts.add(table.encodePrimaryKey(row), 1));
-        Multiset<Row> staged = getStagedRows(request.stageId(), table.id());
+        Multiset<Row> staged = new Multiset<>();
+        getStagedRows(request.stageId(), table.id()).forEach(staged::add);
+        getStagedRows(PartitionRecord.Chunk.getSecondPartId(request.stageId()), table.id())
+                .forEach(staged::add);
         staged.forEach((row, diff) -> keyCounts.add(table.encodePrimaryKey(row), diff));
         List<Update> duplicates = new ArrayList<>();
         staged.forEach((row, diff) -> {
@@ -138,6 +142,11 @@ final class SimulatedStore {
                 }
             }
         }
+    }
+
+    private void commitStage(long stageId, long timestamp) {
+        stages.getOrDefault(stageId, Map.of())
+                .forEach((tableId, rows) -> commitStaged(catalog.getTable(tableId), rows, timestamp));
     }
 
     private void commitStaged(TableDefinition table, Multiset<Row> rows, long timestamp) {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each row of the table in the transactions manual, and the faults that users of similar systems have reported. */
@@ -65,6 +66,43 @@ class TransactionRulesTest extends ProtocolFixture {
         assertThat(client.runPipeline(formatInsert(1), FAILING_UPDATE)).isEqualTo("C(INSERT 0 1) E(22012) Z(I)");
         client.addStatements(formatInsert(1)).addMessage('H');
         assertThat(client.runPipeline(FAILING_UPDATE)).isEqualTo("C(INSERT 0 1) E(22012) Z(I)");
+        assertThat(readTable()).isEqualTo("0=0");
+    }
+
+    /** With 20,000 rows, a write is staged. */
+    @ParameterizedTest
+    @CsvSource({"1, 20000", "20000, 1", "20000, 20000"})
+    void givesLargeWritesOfSplitPipelineTimestampsOfTheirOwn(int insertedCount, int updatedCount) {
+        String name = "split_" + insertedCount + "_" + updatedCount;
+        observer.runQuery("""
+                CREATE TABLE %1$s (id int PRIMARY KEY, v int); CREATE INDEX ON %1$s (v);
+                CREATE MATERIALIZED VIEW %1$s_total AS SELECT sum(v) AS total FROM %1$s;
+                INSERT INTO %1$s SELECT -n, 0 FROM generate_series(1, %2$d) AS n""".formatted(name, updatedCount - 1));
+        client.runQuery("SET tidemark.report_commits = on");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(client.runPipeline(
+                            "SET tidemark.request_id = '" + name + "'",
+                            "INSERT INTO " + name + " SELECT n, 1 FROM generate_series(1, " + insertedCount + ") AS n",
+                            "UPDATE " + name + " SET v = v + 2 WHERE id <= 1"))
+                    .contains("C(UPDATE " + updatedCount + ")");
+            long timestamp = listReportedCommits().getFirst();
+            assertThat(listReportedCommits()).containsExactly(timestamp, timestamp + 1);
+
+            String query =
+                    "SELECT sum(v), (SELECT total FROM %1$s_total), (SELECT count(*) FROM %1$s WHERE v = 3) FROM %1$s AS OF "
+                            .formatted(name);
+            int total = insertedCount + 2 * updatedCount;
+            assertThat(observer.queryRow(query + timestamp)).isEqualTo(insertedCount + "," + insertedCount + ",0");
+            assertThat(observer.queryRow(query + (timestamp + 1))).isEqualTo(total + "," + total + ",1");
+        }
+    }
+
+    @Test
+    void writesNothingIfLargeReadDependentWriteRepeatsKeyOfBlindWrite() {
+        assertThat(client.runPipeline(
+                        formatInsert(19_999),
+                        "INSERT INTO t SELECT n, v FROM t, generate_series(1, 20000) AS n WHERE id = 0"))
+                .endsWith("E(23505) Z(I)");
         assertThat(readTable()).isEqualTo("0=0");
     }
 

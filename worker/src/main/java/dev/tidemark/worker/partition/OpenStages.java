@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 
 /** The stages that have chunks in this partition and are neither committed nor dropped. The apply thread changes them. */
 final class OpenStages {
@@ -53,7 +54,9 @@ final class OpenStages {
 
     /** Sorts the chunks that a commit of the stage would wait for. Any thread may call it. */
     CompletableFuture<?> prepareStage(long stageId) {
-        return CompletableFuture.allOf(stages.getOrDefault(stageId, Map.of()).values().stream()
+        return CompletableFuture.allOf(LongStream.of(stageId, PartitionRecord.Chunk.getSecondPartId(stageId))
+                .mapToObj(id -> stages.getOrDefault(id, Map.of()))
+                .flatMap(stage -> stage.values().stream())
                 .map(StagedTable::prepareBatches)
                 .toArray(CompletableFuture<?>[]::new));
     }

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of one partition. Methods may be called by any thread unless they name the apply thread. */
@@ -112,7 +113,16 @@ public final class PartitionReplica implements AutoCloseable {
 
     /** Returns, by table id, batches whose sum is the chunks of the stage so far. The caller must hold a pin. */
     public Map<Integer, CompletableFuture<List<DeltaBatch>>> captureStage(long stageId) {
-        return stages.captureStage(stageId);
+        Map<Integer, CompletableFuture<List<DeltaBatch>>> batches = stages.captureStage(stageId);
+        stages.captureStage(PartitionRecord.Chunk.getSecondPartId(stageId))
+                .forEach((tableId, secondPart) -> batches.merge(
+                        tableId,
+                        secondPart,
+                        (first, second) -> first.thenCombine(
+                                second,
+                                (earlier, later) -> Stream.concat(earlier.stream(), later.stream())
+                                        .toList())));
+        return batches;
     }
 
     /** Starts to sort the chunks of the stage so far. The result completes when its commit would not have to wait. */
@@ -139,7 +149,8 @@ public final class PartitionReplica implements AutoCloseable {
         }
         for (ControlRecord record : controlRecords) {
             if (record instanceof ControlRecord.StageCommitted committed) {
-                checkpointer.recordAppliedBytes(stages.prepareCommit(committed.stageId(), entry.lastTimestamp()));
+                commitFirstPart(committed);
+                checkpointer.recordAppliedBytes(stages.prepareCommit(committed.getLastPartId(), entry.lastTimestamp()));
             }
         }
     }
@@ -218,6 +229,22 @@ public final class PartitionReplica implements AutoCloseable {
         }
     }
 
+    /** Applies the first of two transactions completely, because the second may change its rows. */
+    private void commitFirstPart(ControlRecord.StageCommitted committed) {
+        Long timestamp = committed.firstPartTimestamp();
+        if (timestamp != null) {
+            checkpointer.recordAppliedBytes(stages.prepareCommit(committed.stageId(), timestamp));
+            commitStage(committed.stageId(), timestamp);
+            checkpointer.recordAppliedBytes(tables.finishEntry());
+        }
+    }
+
+    private void commitStage(long stageId, long timestamp) {
+        if (stages.commitStage(stageId, timestamp)) {
+            checkpointer.recordCommittedStage();
+        }
+    }
+
     private void applyControlRecord(ControlRecord record, long timestamp) {
         switch (record) {
             case ControlRecord.CatalogChanged changed -> tables.applyCatalog(changed.catalog(), timestamp);
@@ -228,12 +255,11 @@ public final class PartitionReplica implements AutoCloseable {
                         Math.max(
                                 horizon.rowExpiryTimestamp(),
                                 OutcomeHorizon.computeRowExpiry(retention.expiryTimestamp())));
-            case ControlRecord.StageCommitted committed -> {
-                if (stages.commitStage(committed.stageId(), timestamp)) {
-                    checkpointer.recordCommittedStage();
-                }
+            case ControlRecord.StageCommitted committed -> commitStage(committed.getLastPartId(), timestamp);
+            case ControlRecord.StageDropped dropped -> {
+                stages.dropStage(dropped.stageId());
+                stages.dropStage(PartitionRecord.Chunk.getSecondPartId(dropped.stageId()));
             }
-            case ControlRecord.StageDropped dropped -> stages.dropStage(dropped.stageId());
             default -> {
                 // The other records concern the sequencer, or the worker as a whole.
             }
