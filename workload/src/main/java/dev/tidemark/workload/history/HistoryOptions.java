@@ -10,7 +10,7 @@ record HistoryOptions(
     private static final Duration DEFAULT_OUTCOME_RETENTION = Duration.ofSeconds(600);
     private static final Duration DEFAULT_HISTORY_RETENTION = Duration.ofSeconds(60);
     private static final Duration MAX_SOCKET_TIMEOUT = Duration.ofSeconds(20);
-    private static final Duration EXPIRY_DELAY = Duration.ofSeconds(10);
+    private static final Duration EXPIRY_DELAY = Duration.ofSeconds(20);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
 
     static HistoryOptions ofDefaultRetentions(Set<Feature> features) {

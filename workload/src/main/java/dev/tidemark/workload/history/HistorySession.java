@@ -12,9 +12,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,8 @@ final class HistorySession implements AutoCloseable {
         final Duration servingTime = run.stalls().getServingTime();
         final long previousCommitTimestamp = connection.getCommitTimestamp();
         final List<Long> commitTimestamps = new ArrayList<>();
+        final Collection<CompletableFuture<Reply>> lateReplies = new ConcurrentLinkedQueue<>();
+        final boolean outlivesTimeout = options.hasLongFaults() && random.nextInt(4) > 0;
         long lowerBound = run.recorder().beginRequest(HistorySession.this);
 
         Request(Operation operation) {
@@ -94,7 +98,7 @@ final class HistorySession implements AutoCloseable {
         }
 
         Reply send() {
-            Reply reply = connection.sendSubmission(submission);
+            Reply reply = sendOn(connection);
             Duration latency = Duration.ofNanos(reply.endNanos() - sendNanos);
             run.recordOperation(operation.kind(), reply.getEnding(), latency);
             if (latency.compareTo(SLOW_OPERATION_THRESHOLD) > 0) {
@@ -109,9 +113,30 @@ final class HistorySession implements AutoCloseable {
         }
 
         Reply sendAgain(HistoryConnection target) {
-            Reply reply = target.sendSubmission(submission);
+            Reply reply = sendOn(target);
             run.countEnding("resubmission", reply.getEnding());
             return reply;
+        }
+
+        private Reply sendOn(HistoryConnection target) {
+            return outlivesTimeout
+                    ? target.sendWithoutClosing(submission, lateReplies)
+                    : target.sendSubmission(submission);
+        }
+
+        /** A submission that is still running when its request is resolved must commit nothing more. */
+        void checkLateReplies() {
+            lateReplies.forEach(future -> future.thenAccept(reply -> {
+                run.countEnding("late_reply", reply.getEnding());
+                if (!commitTimestamps.containsAll(reply.noticeTimestamps())) {
+                    violations.report(
+                            "late_commit",
+                            "returned %s, but the commits were at %s: %s",
+                            reply.describeReply(),
+                            commitTimestamps,
+                            submission);
+                }
+            }));
         }
 
         void recordEvent(int index, long timestamp, List<Sql> statements, Response response) {
@@ -181,6 +206,13 @@ final class HistorySession implements AutoCloseable {
             sessionCommits = new SessionCommits(run, connection.getSessionId());
         }
         Request request = new Request(operation);
+        boolean hasSucceeded = resolveRequest(request);
+        request.checkLateReplies();
+        return hasSucceeded;
+    }
+
+    private boolean resolveRequest(Request request) throws SQLException {
+        Operation operation = request.operation;
         boolean mayResubmit = recovery == Recovery.RESUBMISSION && request.isResubmittable();
         if (mayResubmit && random.nextInt(5) == 0) {
             CompletableFuture<Reply> duplicate = CompletableFuture.supplyAsync(
