@@ -72,9 +72,12 @@ record Operation(Kind kind, List<Transaction> transactions) {
         return transactions.size() - (transactions.getLast().type() == Transaction.Type.READ_ONLY ? 1 : 0);
     }
 
-    /** Returns whether the results can include rows of a staged write, which are not retained for a resubmission. */
-    boolean mayStageReturnedRows() {
-        return getStatements().stream().anyMatch(statement -> statement.text().endsWith(SWEEP_RETURNING_CLAUSE));
+    /** The rows that a staged write returns, and the results of writes that a savepoint undoes, are not retained. */
+    boolean mayHaveUnrecordedResults() {
+        return getStatements().stream()
+                .anyMatch(statement -> statement.text().endsWith(SWEEP_RETURNING_CLAUSE)
+                        || statement.text().startsWith("ROLLBACK TO")
+                        || Statements.isRecoverable(statement));
     }
 
     Operation replaceStatements(int transactionIndex, List<Sql> statements) {

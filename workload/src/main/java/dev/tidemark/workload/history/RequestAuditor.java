@@ -208,7 +208,7 @@ final class RequestAuditor implements AutoCloseable {
             case Resubmissions.RESULTS_NOT_RETAINED ->
                 !request.commitTimestamps().isEmpty()
                         && (run.mayHaveExpired(request.servingTime())
-                                || request.submission().operation().mayStageReturnedRows());
+                                || request.submission().operation().mayHaveUnrecordedResults());
             default -> reply.error() != null && !reply.hasErrorClass(ErrorClass.PERMANENT);
         };
     }

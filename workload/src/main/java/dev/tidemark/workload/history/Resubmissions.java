@@ -38,7 +38,7 @@ final class Resubmissions {
     static boolean isValidError(Operation operation, Reply reply, long lastCommitTimestamp) {
         if (reply.getEnding().equals(RESULTS_NOT_RETAINED)) {
             boolean lostRace = operation.kind().isStepwise() && lastCommitTimestamp != Long.MIN_VALUE;
-            return lastCommitTimestamp != Long.MAX_VALUE && (lostRace || operation.mayStageReturnedRows());
+            return lastCommitTimestamp != Long.MAX_VALUE && (lostRace || operation.mayHaveUnrecordedResults());
         }
         return !reply.hasErrorClass(ErrorClass.PERMANENT)
                 || (reply.hasDataError() && reply.commitTimestamp() < lastCommitTimestamp);

@@ -86,8 +86,6 @@ public final class RunHistoryCommand implements Callable<Integer> {
             Feature.OTHER_USER,
             Feature.TIMED_ID,
             Feature.PIPELINE_LOOK_UP,
-            Feature.INTERACTIVE,
-            Feature.FLUSH,
             Feature.FOR_UPDATE);
 
     @Option(
