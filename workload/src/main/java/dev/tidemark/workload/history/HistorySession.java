@@ -376,14 +376,21 @@ final class HistorySession implements AutoCloseable {
         }
     }
 
-    /** Records the results that an interactive transaction received before it rolled back. */
+    /**
+     * Records the results that an interactive transaction received before it rolled back. They end before a write to
+     * the table whose constraints change: as in PostgreSQL, it meets the latest constraints, not those of the snapshot.
+     */
     private void recordAbort(Request request, Reply reply) {
-        if (request.operation.kind().isInteractive() && !reply.results().isEmpty()) {
+        List<Sql> statements = request.operation.getStatements().stream()
+                .limit(reply.results().size())
+                .takeWhile(statement -> !Statements.isCountedWrite(statement) || !statement.text().contains("history_docks"))
+                .toList();
+        if (request.operation.kind().isInteractive() && !statements.isEmpty()) {
             request.recordEvent(
                     0,
                     request.lowerBound,
-                    request.operation.getStatements().subList(0, reply.results().size()),
-                    new Response.UntimedRead(reply.results(), reply.endNanos()));
+                    statements,
+                    new Response.UntimedRead(reply.results().subList(0, statements.size()), reply.endNanos()));
         }
     }
 
