@@ -89,3 +89,27 @@ block them all and count as a write stall.
 | The first rows that a join looks up are missing from the read set (a bug of release 0.1.0) | Survived two runs of 60 and 90 s. It needs a join with more keys than `maxJoinKeyCount`, which depends on the heap. With heaps of 368 MB and the `NOT EXISTS` sweep drawn more often: `write_result`, and all workers stopped on an invalid stage. The same run without the bug verified. |
 
 A campaign therefore needs some runs with small heaps (`--cluster-option=--memory-mb=2700` for three nodes).
+
+## Extending it to the faults of release 0.2.0
+
+Release 0.2.0 passed every campaign, and independent tests then found wrong answers in it. None was in a path that the checker used: it sent no
+COPY, ALTER TABLE or SUBSCRIBE, never returned to a request after the next one, and injected one fault at a time for at most 5 s.
+
+| Need | Rejected | Chosen |
+|---|---|---|
+| DDL | Sending it beside the history, as before. That hid resubmission errors behind a tolerated 42P07 | DDL has an outcome and a timestamp, so it is replayed like a write. SQLite 3.54 adds and drops CHECK and NOT NULL |
+| SUBSCRIBE | Comparing each change, which needs the changes of SQLite's views | The sum of the stream is recorded as a read every 100 ms of timestamps. A lost or repeated change stays in the sum |
+| Reused and expired ids | A second model with its own table | Auditors send them for real requests of every kind. None may write, so the replay needs no change and sees any hidden effect |
+| Whether an expiry is legitimate | Wall time, which cannot show that an outage consumed a retention | A clock that stops while no session receives a commit, with a margin of a factor of 2 |
+| Flush | Reflection into pgJDBC | 170 lines of protocol, without authentication |
+| Results of aborted transactions | Dropping them | They must all match one state between BEGIN and the abort |
+
+What the extended checker reports on release 0.2.0, each part enabled alone:
+
+| Part | Check | Statements until then |
+|---|---|---|
+| `resubmitted_ddl` | `resubmission`: 42701, 42P07 | 1,425 |
+| `reused_id` | `reused_id`: a DELETE returns the row count of an INSERT | 854 |
+| `other_user` | `reused_id` | 424 |
+| `for_update` | `lock_conflict` | 11,732 |
+| `long_worker_outage` | `subscription`: 72000 after 4.5 s of serving time, with a retention of 20 s | 1,114 |
