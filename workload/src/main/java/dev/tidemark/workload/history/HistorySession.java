@@ -383,7 +383,8 @@ final class HistorySession implements AutoCloseable {
     private void recordAbort(Request request, Reply reply) {
         List<Sql> statements = request.operation.getStatements().stream()
                 .limit(reply.results().size())
-                .takeWhile(statement -> !Statements.isCountedWrite(statement) || !statement.text().contains("history_docks"))
+                .takeWhile(statement -> !Statements.isCountedWrite(statement)
+                        || !statement.text().contains("history_docks"))
                 .toList();
         if (request.operation.kind().isInteractive() && !statements.isEmpty()) {
             request.recordEvent(

@@ -132,7 +132,13 @@ final class RequestAuditor implements AutoCloseable {
     private void reuseId(String label, Database database, ResolvedRequest request, Operation other)
             throws SQLException {
         Reply reply = sendOperation(label, database, request, other);
-        if (!reply.getEnding().equals(Resubmissions.OTHER_STATEMENTS) && !isInconclusive(request, reply)) {
+        // TM001 says that the statements are the same, so only a write that is answered before the changed one may get
+        // it.
+        boolean mayAnswerPrefix = database.equals(run.database())
+                && (other.transactions().size() > 1 || other.kind().isStepwise());
+        boolean isMisleading = reply.getEnding().equals(Resubmissions.RESULTS_NOT_RETAINED) && !mayAnswerPrefix;
+        if (isMisleading
+                || !(reply.getEnding().equals(Resubmissions.OTHER_STATEMENTS) || isInconclusive(request, reply))) {
             reportViolation(
                     "reused_id",
                     request,

@@ -78,15 +78,8 @@ public final class RunHistoryCommand implements Callable<Integer> {
             split = ",",
             description =
                     "Parts of the load to leave out: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}). With --url, FLUSH and OTHER_USER are left out, because they cannot authenticate.")
-    Set<Feature> omittedFeatures = EnumSet.of(
-            Feature.STAGED_AFTER_BLIND,
-            Feature.RESUBMITTED_DDL,
-            Feature.LATE_RESUBMISSION,
-            Feature.REUSED_ID,
-            Feature.OTHER_USER,
-            Feature.TIMED_ID,
-            Feature.PIPELINE_LOOK_UP,
-            Feature.FOR_UPDATE);
+    Set<Feature> omittedFeatures =
+            EnumSet.of(Feature.STAGED_AFTER_BLIND, Feature.RESUBMITTED_DDL, Feature.LATE_RESUBMISSION);
 
     @Option(
             names = "--duration",
