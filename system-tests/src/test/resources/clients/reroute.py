@@ -29,7 +29,7 @@ def find_database_error(error: BaseException) -> psycopg.Error:
     raise error
 
 
-def run_with_retries(reroute: Reroute, last_dock: int, concurrent_statements: list[str]) -> str:
+def run_with_retries(reroute: Reroute, conflict_class: type[Exception], last_dock: int, concurrent_statements: list[str]) -> str:
     def get_dock(shipment_id: int) -> int:
         return last_dock if shipment_id == LAST_SHIPMENT_ID else DEFAULT_DOCK
 
@@ -45,18 +45,19 @@ def run_with_retries(reroute: Reroute, last_dock: int, concurrent_statements: li
             outcomes.append("committed")
         except Exception as error:
             outcomes.append(str(find_database_error(error).sqlstate))
+            assert isinstance(error, conflict_class) == (outcomes[-1] == "40001"), repr(error)
         if outcomes[-1] != "40001":
             break
     return " ".join(outcomes)
 
 
-def run_command(describe_schema: Callable[[], None], use_features: Callable[[], None], reroute: Reroute) -> None:
+def run_command(describe_schema: Callable[[], None], use_features: Callable[[], None], reroute: Reroute, conflict_class: type[Exception]) -> None:
     match sys.argv[2:]:
         case ["describe"]:
             describe_schema()
         case ["features"]:
             use_features()
         case ["reroute", last_dock, *concurrent_statements]:
-            print(run_with_retries(reroute, int(last_dock), concurrent_statements))
+            print(run_with_retries(reroute, conflict_class, int(last_dock), concurrent_statements))
         case arguments:
             sys.exit(f"unknown arguments {arguments}")

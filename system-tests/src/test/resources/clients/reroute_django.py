@@ -10,7 +10,7 @@ from pathlib import Path
 import django
 from django.conf import settings
 from django.core.management import call_command
-from django.db import IntegrityError, connection, transaction
+from django.db import IntegrityError, OperationalError, connection, transaction
 from django.db.models import Count, F, Sum
 from django.test.utils import override_settings
 from psycopg.conninfo import conninfo_to_dict
@@ -85,4 +85,4 @@ def reroute(get_dock: Callable[[int], int], after_read: Callable[[], None]) -> N
 
 
 if __name__ == "__main__":
-    run_command(describe_schema, use_features, reroute)
+    run_command(describe_schema, use_features, reroute, OperationalError)

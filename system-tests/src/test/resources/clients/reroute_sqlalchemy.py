@@ -5,7 +5,7 @@ from collections.abc import Callable
 import sqlalchemy
 from sqlalchemy import func, select
 from sqlalchemy.dialects.postgresql import insert
-from sqlalchemy.exc import IntegrityError
+from sqlalchemy.exc import IntegrityError, OperationalError
 from sqlalchemy.ext.automap import automap_base
 from sqlalchemy.orm import Session
 from sqlalchemy.schema import CreateIndex, CreateTable
@@ -63,4 +63,4 @@ def reroute(get_dock: Callable[[int], int], after_read: Callable[[], None]) -> N
 
 
 if __name__ == "__main__":
-    run_command(describe_schema, use_features, reroute)
+    run_command(describe_schema, use_features, reroute, OperationalError)

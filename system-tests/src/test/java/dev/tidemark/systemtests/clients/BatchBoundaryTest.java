@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class BatchBoundaryTest extends AtomicModeFixture {
     private static final int NO_FAILURE = -1;
+    private static final String SPLIT_DESCRIPTION = "without BEGIN the driver splits the batch, as the manual says";
 
     /** More executions than pgJDBC needs to switch to a server-side statement, which changes where it sends Sync. */
     private static final int EXECUTION_COUNT = 8;
@@ -69,8 +70,25 @@ class BatchBoundaryTest extends AtomicModeFixture {
                 assertThat(sumVersions()).isEqualTo(3L * execution);
                 connection.commit();
             }
+            assertThat(sumVersions()).isEqualTo(3L * EXECUTION_COUNT);
+
+            String setRequestId = "SET LOCAL tidemark.request_id = 'three updates, " + route + "'";
+            executeAll(connection, setRequestId);
+            bindDocks(updates, 2);
+            assertRollsBack(connection, updates::execute);
+            for (int submission = 0; submission < 2; submission++) {
+                executeAll(connection, setRequestId);
+                bindDocks(updates, NO_FAILURE);
+                updates.execute();
+                connection.commit();
+                assertThat(sumVersions()).isEqualTo(3L * EXECUTION_COUNT + 3);
+            }
+
+            connection.setAutoCommit(true);
+            bindDocks(updates, 2);
+            assertCheckViolation(updates::execute);
+            assertThat(sumVersions()).as(SPLIT_DESCRIPTION).isGreaterThan(3L * EXECUTION_COUNT + 3);
         }
-        assertThat(sumVersions()).isEqualTo(3L * EXECUTION_COUNT);
     }
 
     static Stream<Arguments> listJdbcBatches() {
@@ -106,8 +124,16 @@ class BatchBoundaryTest extends AtomicModeFixture {
             }
             assertThat(keyCount).isEqualTo(rowCount);
             connection.commit();
+            assertThat(readLong(administrator, "SELECT count(*) FROM assignments"))
+                    .isEqualTo(rowCount);
+
+            connection.setAutoCommit(true);
+            addRows(insert, rowCount, rowCount - 1);
+            assertCheckViolation(insert::executeBatch);
+            assertThat(readLong(administrator, "SELECT count(*) FROM assignments"))
+                    .as(SPLIT_DESCRIPTION)
+                    .isGreaterThan(rowCount);
         }
-        assertThat(readLong(administrator, "SELECT count(*) FROM assignments")).isEqualTo(rowCount);
     }
 
     static Stream<Arguments> listScriptedBatches() {
@@ -144,11 +170,15 @@ class BatchBoundaryTest extends AtomicModeFixture {
     }
 
     private static void assertRollsBack(Connection connection, ThrowingCallable batch) throws SQLException {
+        assertCheckViolation(batch);
+        connection.rollback();
+    }
+
+    private static void assertCheckViolation(ThrowingCallable batch) {
         assertThatThrownBy(batch)
                 .isInstanceOfSatisfying(
                         SQLException.class,
                         failure -> assertThat(failure.getSQLState()).isEqualTo("23514"));
-        connection.rollback();
     }
 
     private static void bindDocks(PreparedStatement updates, int failingIndex) throws SQLException {

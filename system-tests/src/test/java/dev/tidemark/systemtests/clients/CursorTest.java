@@ -66,6 +66,17 @@ class CursorTest extends AtomicModeFixture {
     }
 
     @Test
+    void appliesTheLockingClauseOfItsQuery() {
+        String claim = "BEGIN; DECLARE c CURSOR" + QUERY + " FOR UPDATE; FETCH c";
+        try (WireClient other = WireClient.connect(cluster.getSqlPort(1), "user", USER_NAME)) {
+            client.runQuery(claim);
+            other.runQuery(claim);
+            assertThat(other.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+            assertThat(client.runQuery("COMMIT")).isEqualTo("E(40001) Z(I)");
+        }
+    }
+
+    @Test
     void refusesWhatItCannotDo() {
         for (String sql : List.of("DECLARE c SCROLL CURSOR" + QUERY, "FETCH BACKWARD 1 FROM c", "FETCH 0 FROM c")) {
             assertThat(client.runQuery(sql)).as(sql).isEqualTo("E(0A000) Z(I)");

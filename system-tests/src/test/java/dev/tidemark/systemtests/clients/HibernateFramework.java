@@ -8,6 +8,7 @@ import jakarta.persistence.GeneratedValue;
 import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
 import jakarta.persistence.LockModeType;
+import jakarta.persistence.PersistenceException;
 import jakarta.persistence.Table;
 import jakarta.persistence.Version;
 import java.math.BigDecimal;
@@ -114,6 +115,11 @@ final class HibernateFramework extends JavaFramework {
             results.add(factory.fromTransaction(session -> session.find(Shipment.class, 1L).details));
         }
         return results.toString();
+    }
+
+    @Override
+    Class<? extends RuntimeException> getConflictClass() {
+        return PersistenceException.class;
     }
 
     @Override

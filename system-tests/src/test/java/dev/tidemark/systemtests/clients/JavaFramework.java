@@ -1,5 +1,7 @@
 package dev.tidemark.systemtests.clients;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import java.sql.SQLException;
@@ -22,6 +24,9 @@ abstract class JavaFramework implements Framework {
     /** Makes one attempt. {@code docks} maps a shipment's id to its new dock. */
     abstract void attemptReroute(String url, LongToIntFunction docks, Runnable afterRead);
 
+    /** Returns the class of exception that the manual tells applications to catch for 40001. */
+    abstract Class<? extends RuntimeException> getConflictClass();
+
     @Override
     public final String runReroute(String url, int lastDock, @Nullable String concurrentSql) {
         List<String> outcomes = new ArrayList<>();
@@ -35,6 +40,9 @@ abstract class JavaFramework implements Framework {
                 outcomes.add("committed");
             } catch (RuntimeException failure) {
                 outcomes.add(findSqlState(failure));
+                if (outcomes.getLast().equals("40001")) {
+                    assertThat(failure).isInstanceOf(getConflictClass());
+                }
             }
         } while (outcomes.getLast().equals("40001") && outcomes.size() < MAX_ATTEMPT_COUNT);
         return String.join(" ", outcomes);

@@ -18,6 +18,7 @@ import org.jooq.Field;
 import org.jooq.Record;
 import org.jooq.Table;
 import org.jooq.codegen.GenerationTool;
+import org.jooq.exception.DataAccessException;
 import org.jooq.exception.IntegrityConstraintViolationException;
 import org.jooq.impl.DSL;
 import org.jooq.meta.jaxb.Configuration;
@@ -94,6 +95,11 @@ final class JooqFramework extends JavaFramework {
             results.add(database.fetchCount(shipments));
         }
         return results.toString();
+    }
+
+    @Override
+    Class<? extends RuntimeException> getConflictClass() {
+        return DataAccessException.class;
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongToIntFunction;
 import javax.sql.DataSource;
+import org.springframework.dao.ConcurrencyFailureException;
 import org.springframework.dao.DuplicateKeyException;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.core.simple.SimpleJdbcInsert;
@@ -47,6 +48,11 @@ final class SpringFramework extends JavaFramework {
         readOnly.setTimeout(60);
         readOnly.executeWithoutResult(_ -> results.add(jdbc.queryForList("SELECT sum(dock) FROM shipments")));
         return results.toString();
+    }
+
+    @Override
+    Class<? extends RuntimeException> getConflictClass() {
+        return ConcurrencyFailureException.class;
     }
 
     @Override
