@@ -93,14 +93,13 @@ public final class AdminClient implements AutoCloseable {
         leader.call(ControlProtocol.HOLD_HISTORY, timestamp, NODE_TIMEOUT_MILLIS);
     }
 
-    /** Records that {@code allocatedCount} values of a sequence that no gateway uses yet have been handed out. */
-    public void advanceSequence(int sequenceId, long allocatedCount) {
-        SequencerRequest request =
-                new SequencerRequest.Propose(new ControlRecord.SequenceAdvanced(sequenceId, allocatedCount));
+    /** Appends {@code record}, which must be safe to append more than once. */
+    public void proposeRecord(ControlRecord record) {
+        SequencerRequest request = new SequencerRequest.Propose(record);
         if (!Polling.waitUntil(
                 LEADER_TIMEOUT,
                 () -> callLeader(SequencerProtocol.SUBMIT, request) instanceof SequencerResponse.Done)) {
-            throw new OperatorException("the log leader does not advance sequence %d", sequenceId);
+            throw new OperatorException("the log leader does not append %s", record);
         }
     }
 

@@ -10,7 +10,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -18,7 +17,7 @@ import picocli.CommandLine.Parameters;
 /** {@code tidemark backup}. */
 @Command(name = "backup", description = "Save a running cluster at one timestamp, and restore it into another.")
 public final class BackupCommand {
-    @Command(name = "create", description = "Write all tables, views and users to a new file.")
+    @Command(name = "create", description = "Write all tables, views, users and outcomes to a new file.")
     void createBackup(@Mixin ClusterTarget target, @Parameters(paramLabel = "FILE") Path file) throws IOException {
         if (Files.exists(file)) {
             throw new OperatorException("%s exists; choose another name or delete it", file);
@@ -28,9 +27,7 @@ public final class BackupCommand {
                 Snapshot snapshot = new Snapshot(client, coordinator)) {
             AtomicFiles.write(file, stream -> {
                 DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream));
-                BackupFile.writeHeader(output, snapshot.getHeader());
-                Map<Integer, TableDigest> digests = snapshot.scanTables(rows -> BackupFile.writeRecord(output, rows));
-                BackupFile.writeRecord(output, new BackupRecord.Trailer(digests));
+                snapshot.writeBackup(output);
                 output.flush();
             });
         }

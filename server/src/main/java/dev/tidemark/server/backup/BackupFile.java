@@ -1,8 +1,10 @@
 package dev.tidemark.server.backup;
 
 import com.google.common.hash.Hashing;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.server.OperatorException;
+import dev.tidemark.sql.catalog.SystemTables;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -13,11 +15,16 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The format of a backup: a magic number and a version, and then each record after its length and CRC32C. */
 final class BackupFile {
     private static final int MAGIC = 0x54444D42;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** The version of releases up to 0.2.0, which has no outcomes. */
+    private static final int FIRST_FORMAT_VERSION = 1;
+
     private static final int MAX_RECORD_BYTES = 256 << 20;
     private static final Codec<BackupRecord> CODEC = Codec.of(BackupRecord.class);
 
@@ -43,18 +50,20 @@ final class BackupFile {
             int version = input.readInt();
             checkContents(
                     file,
-                    version == FORMAT_VERSION,
+                    version == FORMAT_VERSION || version == FIRST_FORMAT_VERSION,
                     "it has format version " + version + ", which needs another release");
             BackupRecord.Header header = (BackupRecord.Header) readRecord(file, input);
             Map<Integer, TableDigest> digests = new HashMap<>();
             header.listTables().forEach(table -> digests.put(table.id(), TableDigest.EMPTY));
             BackupRecord record;
             while ((record = readRecord(file, input)) instanceof BackupRecord.Rows rows) {
-                digests.computeIfPresent(rows.tableId(), (_, digest) -> digest.addRows(rows.rows()));
+                TableDigest.addBlock(digests, rows);
                 consumer.accept(rows);
             }
-            checkContents(file, record.equals(new BackupRecord.Trailer(digests)), "its rows differ from its digests");
-            return new Summary(header, digests);
+            BackupRecord.Trailer trailer = (BackupRecord.Trailer) record;
+            checkContents(file, trailer.digests().equals(digests), "its rows differ from its digests");
+            digests.keySet().removeIf(tableId -> tableId < SystemTables.FIRST_USER_ID);
+            return new Summary(header, digests, trailer.outcomeHorizon());
         } catch (EOFException truncated) {
             throw createError(file, "it is truncated");
         }
@@ -84,8 +93,11 @@ final class BackupFile {
         return new OperatorException("cannot use the backup %s: %s", file, problem);
     }
 
-    /** A backup without its rows. */
-    record Summary(BackupRecord.Header header, Map<Integer, TableDigest> digests) {
+    /** A backup without its rows. {@code digests} are those of the users' tables. */
+    record Summary(
+            BackupRecord.Header header,
+            Map<Integer, TableDigest> digests,
+            @Nullable OutcomeHorizon outcomeHorizon) {
         String describe() {
             return "%,d rows of %d tables at timestamp %d"
                     .formatted(

@@ -1,5 +1,6 @@
 package dev.tidemark.server.backup;
 
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
@@ -8,6 +9,7 @@ import dev.tidemark.sql.catalog.TableKind;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One record of a backup file, which is a {@link Header}, any number of {@link Rows} and a {@link Trailer}. */
 public sealed interface BackupRecord {
@@ -26,7 +28,13 @@ public sealed interface BackupRecord {
     @Tag(0x8C6A33E8)
     record Rows(int tableId, List<Row> rows) implements BackupRecord {}
 
-    /** {@code digests} has an entry for the id of each table. */
+    /**
+     * Ends the file.
+     *
+     * @param digests has an entry for the id of each table
+     * @param outcomeHorizon from after the outcomes were read; absent up to release 0.2.0, whose backups have none
+     */
     @Tag(0x92D48AB2)
-    record Trailer(Map<Integer, TableDigest> digests) implements BackupRecord {}
+    record Trailer(
+            Map<Integer, TableDigest> digests, @Nullable OutcomeHorizon outcomeHorizon) implements BackupRecord {}
 }

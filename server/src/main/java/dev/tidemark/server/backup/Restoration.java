@@ -1,5 +1,7 @@
 package dev.tidemark.server.backup;
 
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
@@ -19,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,7 @@ final class Restoration {
         }
         BackupFile.Summary backup = BackupFile.readFile(file, _ -> {});
         System.err.println("restoring " + backup.describe());
+        restoreOutcomeHorizon(backup);
         Catalog saved = backup.header().catalog();
         Map<Integer, TableDefinition> renamedTables = new TreeMap<>(saved.tables());
         backup.header()
@@ -60,10 +64,13 @@ final class Restoration {
                         table.id(), table.withIdentity(TEMPORARY_NAME_PREFIX + table.id(), table.kind())));
         changeCatalog(new Catalog(
                 initial.version() + 1, saved.nextId(), renamedTables, Map.of(), initial.users(), initial.settings()));
-        backup.header().sequences().forEach(client::advanceSequence);
+        backup.header()
+                .sequences()
+                .forEach((sequenceId, allocatedCount) ->
+                        client.proposeRecord(new ControlRecord.SequenceAdvanced(sequenceId, allocatedCount)));
         loadRows(file);
         try (Snapshot snapshot = new Snapshot(client, coordinator)) {
-            if (!snapshot.scanTables(_ -> {}).equals(backup.digests())) {
+            if (!snapshot.computeDigests().equals(backup.digests())) {
                 throw new OperatorException(
                         "the restored rows differ from the backup; restore into a new cluster that no client writes to");
             }
@@ -76,6 +83,16 @@ final class Restoration {
                 RestoredUsers.mergeUsers(saved.users(), initial.users()),
                 mergeMaps(saved.settings(), initial.settings())));
         return backup;
+    }
+
+    /** The source may have committed a timed id of any time so far after the backup, so none may count as not committed. */
+    private void restoreOutcomeHorizon(BackupFile.Summary backup) {
+        long timestamp = coordinator.readLatestTimestamp(cancellation);
+        OutcomeHorizon saved = Objects.requireNonNullElse(
+                backup.outcomeHorizon(), new OutcomeHorizon(backup.header().timestamp(), 0, 0));
+        client.proposeRecord(new ControlRecord.BackupRestored(timestamp));
+        client.proposeRecord(new ControlRecord.RetentionAdvanced(
+                0, Math.min(saved.purgeTimestamp(), timestamp), Math.min(saved.expiryTimestamp(), timestamp), 0));
     }
 
     private void loadRows(Path file) throws IOException {

@@ -1,6 +1,9 @@
 package dev.tidemark.server.backup;
 
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.outcome.OutcomeRow;
+import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -12,16 +15,22 @@ import dev.tidemark.gateway.coordinator.ClusterCoordinator;
 import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.Polling;
 import dev.tidemark.server.admin.AdminClient;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's state at one timestamp, which stays readable until the snapshot is closed. */
 final class Snapshot implements AutoCloseable {
@@ -33,12 +42,14 @@ final class Snapshot implements AutoCloseable {
     private static final Duration STATE_TIMEOUT = Duration.ofSeconds(30);
 
     private final BackupRecord.Header header;
+    private final ClusterCoordinator coordinator;
     private final DataSource source;
     private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
 
     /** The snapshot includes every transaction that committed before this call. */
     Snapshot(AdminClient client, ClusterCoordinator coordinator) {
+        this.coordinator = coordinator;
         Cancellation cancellation = new Cancellation();
         long minTimestamp = coordinator.readLatestTimestamp(cancellation);
         if (!Polling.waitUntil(STATE_TIMEOUT, () -> client.getState().lastTimestamp() >= minTimestamp)) {
@@ -51,29 +62,76 @@ final class Snapshot implements AutoCloseable {
                 () -> client.holdHistory(state.lastTimestamp()), 0, HOLD_RENEWAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    BackupRecord.Header getHeader() {
-        return header;
+    /** Writes the records of a backup. It has no result rows of outcomes, which can hold values of dropped columns and tables. */
+    void writeBackup(DataOutputStream output) throws IOException {
+        BackupFile.writeHeader(
+                output,
+                new BackupRecord.Header(
+                        header.timestamp(), DroppedColumns.eraseMissingValues(header.catalog()), header.sequences()));
+        BlockConsumer writer = block -> BackupFile.writeRecord(output, block);
+        Map<Integer, TableDigest> digests = new TreeMap<>();
+        OutcomeHorizon start = coordinator.getOutcomes().getHorizon();
+        for (TableDefinition table : List.of(SystemTables.EXPIRING_OUTCOMES, SystemTables.PERMANENT_OUTCOMES)) {
+            scanTable(
+                    table,
+                    row -> isNeededOutcome(row, table, start) ? OutcomeRow.removeResultRows(row) : null,
+                    writer,
+                    digests);
+        }
+        // Workers discard outcomes even at a timestamp that is held, so only the horizon after the scan describes it.
+        coordinator.readLatestTimestamp(new Cancellation());
+        OutcomeHorizon end = coordinator.getOutcomes().getHorizon();
+        digests.putAll(scanTables(DroppedColumns::createRowEraser, writer));
+        BackupFile.writeRecord(output, new BackupRecord.Trailer(digests, end));
     }
 
-    /** Passes the rows of all tables to {@code consumer} in blocks, and returns their digests by table id. */
-    Map<Integer, TableDigest> scanTables(BlockConsumer consumer) throws IOException {
+    /** Returns the digests of the users' tables by table id. */
+    Map<Integer, TableDigest> computeDigests() throws IOException {
+        return scanTables(_ -> UnaryOperator.identity(), _ -> {});
+    }
+
+    /** No session outlasts its cluster, and the second row of a permanent id has only results. */
+    private static boolean isNeededOutcome(Row row, TableDefinition table, OutcomeHorizon horizon) {
+        TransactionId id = OutcomeRow.getFirstId(row);
+        return id instanceof TransactionId.Request
+                && id.getOutcomeTable().id() == table.id()
+                && OutcomeRow.getTimestamp(row)
+                        >= (id.isPermanent()
+                                ? horizon.purgeTimestamp()
+                                : OutcomeHorizon.computeRowExpiry(horizon.expiryTimestamp()));
+    }
+
+    private Map<Integer, TableDigest> scanTables(
+            Function<TableDefinition, UnaryOperator<Row>> converters, BlockConsumer consumer) throws IOException {
         Map<Integer, TableDigest> digests = new TreeMap<>();
         for (TableDefinition table : header.listTables()) {
-            TableDigest digest = TableDigest.EMPTY;
-            try (UpdateCursor cursor = source.read(ReadSpec.of(table.id(), KeyCondition.ALL), header.timestamp())) {
-                for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
-                    for (List<Row> block : splitBatch(batch)) {
-                        digest = digest.addRows(block);
-                        consumer.accept(new BackupRecord.Rows(table.id(), block));
-                    }
-                }
-            }
+            digests.put(table.id(), TableDigest.EMPTY);
+            scanTable(table, converters.apply(table)::apply, consumer, digests);
             System.err.printf(
                     "read %,d rows of table %d of %d%n",
-                    digest.rowCount(), digests.size() + 1, header.listTables().size());
-            digests.put(table.id(), digest);
+                    Objects.requireNonNull(digests.get(table.id())).rowCount(),
+                    digests.size(),
+                    header.listTables().size());
         }
         return digests;
+    }
+
+    /** Passes {@code consumer} the rows that {@code converter} returns, in blocks, and adds them to {@code digests}. */
+    private void scanTable(
+            TableDefinition table,
+            Function<Row, @Nullable Row> converter,
+            BlockConsumer consumer,
+            Map<Integer, TableDigest> digests)
+            throws IOException {
+        try (UpdateCursor cursor = source.read(ReadSpec.of(table.id(), KeyCondition.ALL), header.timestamp())) {
+            for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
+                for (List<Row> rows : splitBatch(batch, converter)) {
+                    BackupRecord.Rows block = new BackupRecord.Rows(table.id(), rows);
+                    TableDigest.addBlock(digests, block);
+                    consumer.accept(block);
+                }
+            }
+        }
     }
 
     @Override
@@ -81,23 +139,27 @@ final class Snapshot implements AutoCloseable {
         renewals.shutdownNow();
     }
 
-    private static List<List<Row>> splitBatch(List<Update> batch) {
+    private static List<List<Row>> splitBatch(List<Update> batch, Function<Row, @Nullable Row> converter) {
         List<List<Row>> blocks = new ArrayList<>();
         int blockBytes = 0;
         for (Update update : batch) {
+            Row row = converter.apply(update.row());
+            if (row == null) {
+                continue;
+            }
             if (blocks.isEmpty()
                     || blockBytes >= MAX_BLOCK_BYTES
                     || blocks.getLast().size() == MAX_BLOCK_ROW_COUNT) {
                 blocks.add(new ArrayList<>());
                 blockBytes = 0;
             }
-            blocks.getLast().add(update.row());
-            blockBytes += update.row().getEncoded().length;
+            blocks.getLast().add(row);
+            blockBytes += row.getEncoded().length;
         }
         return blocks;
     }
 
-    interface BlockConsumer {
+    private interface BlockConsumer {
         void accept(BackupRecord.Rows rows) throws IOException;
     }
 }

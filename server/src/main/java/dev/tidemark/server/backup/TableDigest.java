@@ -4,12 +4,19 @@ import com.google.common.hash.Hashing;
 import dev.tidemark.core.Row;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 
 /** The number of a table's rows and the sums of their 128-bit hashes, which do not depend on the order of the rows. */
 public record TableDigest(long rowCount, long highSum, long lowSum) {
     static final TableDigest EMPTY = new TableDigest(0, 0, 0);
 
-    TableDigest addRows(List<Row> rows) {
+    static void addBlock(Map<Integer, TableDigest> digestsByTableId, BackupRecord.Rows block) {
+        digestsByTableId.put(
+                block.tableId(),
+                digestsByTableId.getOrDefault(block.tableId(), EMPTY).addRows(block.rows()));
+    }
+
+    private TableDigest addRows(List<Row> rows) {
         long high = highSum;
         long low = lowSum;
         for (Row row : rows) {

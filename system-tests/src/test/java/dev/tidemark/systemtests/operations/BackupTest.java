@@ -1,9 +1,12 @@
 package dev.tidemark.systemtests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.systemtests.fixture.CommandResult;
+import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -16,15 +19,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
+    private static final String HIRE = "INSERT INTO drivers VALUES ('Ada', 'SECRET-licence', 0) RETURNING licence";
+    private static final String SHIFT = "UPDATE drivers SET shift = shift + 1";
+
     @TempDir
     Path directory;
 
     @Test
     void restoresOneTimestampIntoAClusterOfAnotherSize() throws Exception {
         Path file = directory.resolve("backup");
+        String timedId = "timed:" + System.currentTimeMillis() + ":a";
         try (TestCluster source = TestCluster.start(3);
                 Connection connection = source.connect()) {
             SampleDatabase.create(connection);
+            Queries.executeAll(
+                    connection,
+                    "CREATE TABLE drivers (name text, licence text DEFAULT 'SECRET-default', shift int)",
+                    formatRequest("hire", HIRE),
+                    formatRequest(timedId, HIRE),
+                    "ALTER TABLE drivers ADD COLUMN phone text DEFAULT 'SECRET-phone'",
+                    "ALTER TABLE drivers DROP COLUMN licence, DROP COLUMN phone",
+                    formatRequest("shift", SHIFT),
+                    formatRequest(timedId + "shift", SHIFT));
+            assertThat(lookUpStatus(connection, "fenced")).isEqualTo("not_committed");
             connection
                     .createStatement()
                     .execute("CREATE TABLE arrivals (id int PRIMARY KEY); CREATE TABLE transfers (id int PRIMARY KEY)");
@@ -34,12 +51,16 @@ class BackupTest {
             runBackupCommand("create", file, source).getSuccessfulOutput();
             running.set(false);
             writer.get();
+            Queries.executeAll(connection, formatRequest(timedId + "late", SHIFT));
             assertThat(runBackupCommand("create", file, source).errorOutput()).contains("exists");
             assertThat(runBackupCommand("restore", file, source).errorOutput()).contains("restore into a new cluster");
         }
         try (TestCluster target = TestCluster.start(1, "partitions=5");
                 Connection connection = target.connect()) {
             byte[] contents = Files.readAllBytes(file);
+            assertThat(new String(contents, StandardCharsets.ISO_8859_1))
+                    .contains("Ada")
+                    .doesNotContain("SECRET");
             Path damagedFile = Files.write(directory.resolve("damaged"), Arrays.copyOf(contents, contents.length - 1));
             assertThat(runBackupCommand("restore", damagedFile, target).errorOutput())
                     .contains("it is truncated");
@@ -50,11 +71,41 @@ class BackupTest {
 
             assertThat(runBackupCommand("restore", file, target).getSuccessfulOutput())
                     .contains("restored and verified");
+            SampleDatabase.verifyOutcomes(connection);
+            verifyRequests(connection, timedId);
             SampleDatabase.verify(connection);
             assertThat(SampleDatabase.queryText(connection, "SELECT count(*), max(id) FROM arrivals"))
                     .doesNotContain("null")
                     .isEqualTo(SampleDatabase.queryText(connection, "SELECT max(id), count(*) FROM transfers"));
         }
+    }
+
+    private static void verifyRequests(Connection connection, String timedId) throws SQLException {
+        Queries.executeAll(connection, formatRequest("shift", SHIFT), formatRequest(timedId + "shift", SHIFT));
+        assertRefusal(connection, formatRequest("hire", HIRE), "TM001");
+        assertRefusal(connection, formatRequest("shift", "DELETE FROM drivers"), "TM002");
+        assertRefusal(connection, formatRequest("fenced", SHIFT), "55000");
+        assertRefusal(connection, formatRequest(timedId + "late", SHIFT), "TM003");
+        assertThat(lookUpStatus(connection, timedId)).isEqualTo("committed");
+        assertThat(lookUpStatus(connection, timedId + "late")).isEqualTo("unknown");
+        Queries.executeAll(connection, formatRequest("timed:" + System.currentTimeMillis() + ":new", SHIFT));
+        assertThat(SampleDatabase.queryText(connection, "SELECT * FROM drivers"))
+                .isEqualTo("Ada 3, Ada 3");
+    }
+
+    private static void assertRefusal(Connection connection, String sql, String expectedState) {
+        assertThatThrownBy(() -> Queries.executeAll(connection, sql))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).as(sql).isEqualTo(expectedState));
+    }
+
+    private static String formatRequest(String requestId, String sql) {
+        return "SET LOCAL tidemark.request_id = '" + requestId + "'; " + sql;
+    }
+
+    private static String lookUpStatus(Connection connection, String requestId) throws SQLException {
+        return SampleDatabase.queryText(connection, "SELECT status FROM tidemark.outcome('" + requestId + "')");
     }
 
     /** Keeps two tables equal at every timestamp. A backup reads one of them first and the other later. */

@@ -60,12 +60,18 @@ final class SampleDatabase {
                 .isEqualTo("AB-3 1, AB-1 2");
     }
 
-    /** Checks the two transactions that share an outcome row. A backup holds no outcomes. */
+    /** Checks the two transactions that share an outcome row.  A backup of release 0.2.0 holds no outcomes. */
     static void verifyOutcomes(Connection connection) throws SQLException {
         assertThat(queryText(connection, "SELECT status, row_count FROM tidemark.outcome('move')"))
                 .isEqualTo("committed 2");
         assertThat(queryText(connection, "SELECT status, row_count FROM tidemark.outcome('move/2')"))
                 .isEqualTo("committed 1");
+        assertThat(queryText(connection, "SELECT row_counts FROM tidemark.outcome('move')"))
+                .isEqualTo("{2,1}");
+        // Running the resubmission would move the trucks back.
+        Queries.executeAll(connection, STATEMENTS_SINCE_0_2.getLast());
+        assertThat(queryText(connection, "SELECT depot_id FROM trucks WHERE id = 1010"))
+                .isEqualTo("1");
     }
 
     /** The part of {@link #verify} that the files of release 0.1.0 pass. */
