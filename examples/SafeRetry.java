@@ -17,18 +17,21 @@ public class SafeRetry {
             statement.execute("CREATE TABLE IF NOT EXISTS example_accounts (id bigint PRIMARY KEY, balance bigint)");
             statement.execute("INSERT INTO example_accounts VALUES (1, 0) ON CONFLICT DO NOTHING");
         }
-        String requestId = UUID.randomUUID().toString();
+        String requestId = "timed:" + System.currentTimeMillis() + ":" + UUID.randomUUID();
         System.out.println("updated rows: " + depositAmount(url, requestId, 100));
         // Sending the same request id again returns the first outcome and changes nothing.
         System.out.println("updated rows: " + depositAmount(url, requestId, 100));
     }
 
-    /** Every attempt carries the same request id, so at most one of them commits. */
+    /**
+     * Every attempt carries the same request id, so at most one of them commits. The id is local and shares a pipeline with
+     * the UPDATE, so a connection pool cannot pass it to another write.
+     */
     static int depositAmount(String url, String requestId, long amount) throws SQLException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
             try (Connection connection = DriverManager.getConnection(url);
                     PreparedStatement update = connection.prepareStatement(
-                            "SELECT set_config('tidemark.request_id', ?, false);"
+                            "SELECT set_config('tidemark.request_id', ?, true);"
                                     + " UPDATE example_accounts SET balance = balance + ? WHERE id = 1")) {
                 update.setString(1, requestId);
                 update.setLong(2, amount);

@@ -17,9 +17,12 @@ def deposit_amount(url, request_id, amount):
     for attempt in range(1, MAX_ATTEMPTS + 1):
         try:
             with psycopg.connect(url, autocommit=True) as connection:
-                connection.execute("SELECT set_config('tidemark.request_id', %s, false)", [request_id])
-                update = "UPDATE example_accounts SET balance = balance + %s WHERE id = 1"
-                return connection.execute(update, [amount]).rowcount
+                # A local id ends with its pipeline, so a connection pool cannot pass it to another write.
+                with connection.pipeline():
+                    connection.execute("SELECT set_config('tidemark.request_id', %s, true)", [request_id])
+                    update = "UPDATE example_accounts SET balance = balance + %s WHERE id = 1"
+                    cursor = connection.execute(update, [amount])
+                return cursor.rowcount
         except psycopg.OperationalError as error:
             is_transient = error.sqlstate is None or error.sqlstate.startswith(TRANSIENT_SQLSTATE_PREFIXES)
             # After the last attempt, SELECT status FROM tidemark.outcome(request_id) settles the outcome.
@@ -32,7 +35,7 @@ def main(url):
     with psycopg.connect(url, autocommit=True) as connection:
         connection.execute("CREATE TABLE IF NOT EXISTS example_accounts (id bigint PRIMARY KEY, balance bigint)")
         connection.execute("INSERT INTO example_accounts VALUES (1, 0) ON CONFLICT DO NOTHING")
-    request_id = str(uuid.uuid4())
+    request_id = f"timed:{time.time_ns() // 1_000_000}:{uuid.uuid4()}"
     print("updated rows:", deposit_amount(url, request_id, 100))
     # Sending the same request id again returns the first outcome and changes nothing.
     print("updated rows:", deposit_amount(url, request_id, 100))

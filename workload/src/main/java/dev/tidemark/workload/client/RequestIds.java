@@ -2,18 +2,27 @@ package dev.tidemark.workload.client;
 
 import java.util.UUID;
 
-/** Generates request ids, and the statements that set them and look up their outcomes. Confined to one thread. */
+/** Generates timed request ids, and the statements that set them. Confined to one thread. */
 public final class RequestIds {
-    private final String prefix = Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), 36) + "-";
+    /** With the time in milliseconds, 40 random bits tell sessions apart. A longer id would cost bytes in every outcome. */
+    private final String sessionName =
+            Long.toString(UUID.randomUUID().getLeastSignificantBits() & ((1L << 40) - 1), Character.MAX_RADIX);
+
     private long sequence;
 
     /** Returns an id that is unique across sessions and runs, whatever the seed. */
     public String createId() {
-        return prefix + ++sequence;
+        return "timed:" + System.currentTimeMillis() + ":" + sessionName + "-"
+                + Long.toString(++sequence, Character.MAX_RADIX);
     }
 
-    /** Returns the statement that names the session's next write transaction. */
+    /** Returns the statement that names the write transactions of its pipeline, and no others. */
     public static Sql createSetStatement(String requestId) {
+        return Sql.of("SELECT set_config('tidemark.request_id', ?, true)", requestId);
+    }
+
+    /** Returns the statement that names the session's next write transaction. pgJDBC cannot put COPY in a pipeline. */
+    static Sql createSetStatementForCopy(String requestId) {
         return Sql.of("SELECT set_config('tidemark.request_id', ?, false)", requestId);
     }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.workload.client;
 
+import com.google.common.base.Splitter;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,20 +126,12 @@ public final class RetryingClient implements AutoCloseable {
     public long copyIn(String table, byte[] data) throws SQLException {
         return runWrite(1, (requestId, _) -> {
                     if (dialect == Dialect.TIDEMARK) {
-                        session.execute(RequestIds.createSetStatement(requestId));
+                        session.execute(RequestIds.createSetStatementForCopy(requestId));
                     }
                     return List.of(StatementResult.ofRowCount(session.copyIn(table, data)));
                 })
                 .getLastResult()
                 .rowCount();
-    }
-
-    /** Looks up the outcome of a transaction, which also prevents it from committing later. */
-    public Outcome lookUpOutcome(String transactionId) throws SQLException {
-        StatementResult result =
-                read(Sql.of("SELECT status, commit_timestamp, row_count FROM tidemark.outcome(?)", transactionId));
-        return new Outcome(
-                "committed".equals(result.rows().getFirst().getFirst()), result.getLong(1), result.getLong(2));
     }
 
     private WriteResult runWrite(int transactionCount, WriteAttempt attempt) throws SQLException {
@@ -159,7 +152,7 @@ public final class RetryingClient implements AutoCloseable {
                 (unknown ? counters.unknownOutcomes : counters.refusals).increment();
                 int pendingCount = transactionCount - results.size();
                 if (unknown || pendingCount > 1) {
-                    List<StatementResult> committed = lookUpCommittedPrefix(requestId, pendingCount, e);
+                    List<StatementResult> committed = lookUpCommittedPrefix(requestId, e);
                     counters.unknownCommitted.add(unknown && !committed.isEmpty() ? 1 : 0);
                     results.addAll(committed);
                 }
@@ -173,27 +166,24 @@ public final class RetryingClient implements AutoCloseable {
         }
     }
 
-    private List<StatementResult> lookUpCommittedPrefix(String requestId, int transactionCount, SQLException cause)
-            throws SQLException {
+    /** Returns the row counts of the committed transactions of a request. The look-up fences the others. */
+    private List<StatementResult> lookUpCommittedPrefix(String requestId, SQLException cause) throws SQLException {
         if (dialect == Dialect.POSTGRESQL) {
             throw new SQLException(
                     "PostgreSQL has no outcome look-up to resolve " + ErrorClass.describeError(cause), "XX000", cause);
         }
-        List<StatementResult> committed = new ArrayList<>();
-        for (int index = 0; index < transactionCount; index++) {
-            String transactionId = RequestIds.getTransactionId(requestId, index);
-            Outcome outcome = lookUpOutcome(transactionId);
-            if (outcome.committed()) {
-                if (committed.size() != index) {
-                    throw new SQLException(
-                            transactionId + " committed although an earlier transaction of its pipeline did not",
-                            "XX000",
-                            cause);
-                }
-                committed.add(StatementResult.ofRowCount(outcome.rowCount()));
-            }
+        List<?> outcome = read(Sql.of(
+                        "SELECT status, array_to_string(row_counts, ' ') FROM tidemark.outcome(?)", requestId))
+                .rows()
+                .getFirst();
+        if ("unknown".equals(outcome.getFirst())) {
+            throw new SQLException("the outcome of " + requestId + " is no longer retained", "TM003", cause);
         }
-        return committed;
+        return Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToStream(String.valueOf(outcome.getLast()))
+                .map(rowCount -> StatementResult.ofRowCount(Long.parseLong(rowCount)))
+                .toList();
     }
 
     private boolean awaitRetry(Backoff backoff, SQLException error) {

@@ -25,8 +25,8 @@ class RetryingClientTest {
             "CREATE TABLE tidemark.writes (request_id text, value int)",
             "CREATE SEQUENCE tidemark.attempts",
             """
-            CREATE FUNCTION tidemark.outcome(id text) RETURNS TABLE (status text, commit_timestamp bigint, row_count bigint)
-            LANGUAGE sql AS $$ SELECT CASE count(*) WHEN 0 THEN 'not_committed' ELSE 'committed' END, 1, count(*)
+            CREATE FUNCTION tidemark.outcome(id text) RETURNS TABLE (status text, row_counts bigint[])
+            LANGUAGE sql AS $$ SELECT CASE count(*) WHEN 0 THEN 'not_committed' ELSE 'committed' END, coalesce(array_agg(1::bigint), '{}')
             FROM tidemark.writes WHERE request_id = id $$""",
             """
             CREATE FUNCTION tidemark.fail_once(code text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
