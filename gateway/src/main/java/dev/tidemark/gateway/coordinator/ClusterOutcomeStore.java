@@ -17,6 +17,7 @@ import dev.tidemark.dataflow.source.DataSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +87,8 @@ final class ClusterOutcomeStore implements OutcomeStore {
 
     @Override
     public LookUp lookUpSession(String sessionId, boolean fence, Cancellation cancellation) {
-        long startTimestamp = SessionIds.parseStartTimestamp(sessionId).orElse(0);
+        OptionalLong parsedStart = SessionIds.parseStartTimestamp(sessionId);
+        long startTimestamp = parsedStart.orElse(0);
         if (startTimestamp > services.views().refreshView(cancellation).timestamp()) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
@@ -98,7 +100,7 @@ final class ClusterOutcomeStore implements OutcomeStore {
         long timestamp = services.views().refreshView(cancellation).timestamp();
         List<Outcome> outcomes = OutcomeReader.readSession(openSource(cancellation), sessionId, timestamp);
         OutcomeHorizon horizon = services.views().refreshView(cancellation).outcomeHorizon();
-        long retainedSince = startTimestamp == 0
+        long retainedSince = parsedStart.isEmpty()
                 ? Math.max(horizon.purgeTimestamp(), horizon.restoreTimestamp())
                 : horizon.getRetainedSince(new TransactionId.Session(sessionId, 1));
         // Replicas discard older rows in any order, so those could have gaps.

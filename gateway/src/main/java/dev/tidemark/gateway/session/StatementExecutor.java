@@ -191,7 +191,9 @@ final class StatementExecutor {
     }
 
     private void submitWrite(Portal portal, StatementContext context, ResultReceiver receiver) {
-        int partCount = portal.getPlan().executables().size();
+        int partCount = portal.getPlan().getAction() instanceof Action.Truncate truncate
+                ? truncate.plans().size()
+                : 1;
         List<Statement> parts = new ArrayList<>(partCount);
         for (int index = 0; index < partCount; index++) {
             parts.add(createStatement(portal, index, context, null));

@@ -133,7 +133,13 @@ final class StatementPreparer {
     private PreparedStatement prepareParsed(
             ParsedStatement parsed, long planBytes, List<SqlType> declaredTypes, int[] declaredOids) {
         checkAllowed(parsed);
-        CompiledStatement compiled = planWithFreshCatalog(catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
+        CompiledStatement compiled;
+        try {
+            compiled = planWithFreshCatalog(catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
+        } catch (SqlException e) {
+            UnplannableWrites.checkMayBeResubmitted(resources, parsed, e);
+            compiled = UnplannableWrites.createPlaceholder(parsed, declaredTypes);
+        }
         return new PreparedStatement(planCache, parsed.text(), planBytes, compiled, declaredOids, null);
     }
 
@@ -165,7 +171,13 @@ final class StatementPreparer {
     /** Brings the plan of {@code statement} up to the gateway's catalog. */
     CompiledStatement revalidatePlan(PreparedStatement statement) {
         checkAllowed(statement.getLastPlan().parsed());
-        return planWithFreshCatalog(statement::getPlan);
+        try {
+            return planWithFreshCatalog(statement::getPlan);
+        } catch (SqlException e) {
+            UnplannableWrites.checkMayBeResubmitted(
+                    resources, statement.getLastPlan().parsed(), e);
+            return statement.getLastPlan();
+        }
     }
 
     Row decodeParameters(PreparedStatement statement, FrontendMessage.Bind bind) {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -259,6 +262,58 @@ class RequestIdTest extends ProtocolFixture {
         assertThat(observer.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
         assertThat(lookUp()).isEqualTo("committed,1,{2}");
         assertThat(readTable()).isEqualTo("0=2 1=7");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void writeIsRecognizedAfterItsColumnOrTableIsDropped(String requestId) {
+        client.runQuery("CREATE TABLE docks (id int PRIMARY KEY, opened date); INSERT INTO docks VALUES (1, NULL)");
+        String update = "UPDATE docks SET opened = $1 WHERE id = 1";
+        client.addParse("prepared", update).sync();
+        Map<String, Supplier<String>> requests = new TreeMap<>(Map.of(
+                "parsed", () -> runWithParameter(client, update, "2027-01-08"),
+                "prepared",
+                        () -> client.addStatements(formatSetId())
+                                .addBind("", "prepared", "2027-01-09")
+                                .addExecute("", 0)
+                                .sync(),
+                "query", () -> client.runQuery(formatSetId() + "; /* trace */ UPDATE docks SET opened = '2027-01-10';"),
+                "block",
+                        () -> submit(
+                                "BEGIN", "INSERT INTO docks VALUES (2, '2027-01-11')", "SELECT 1 FROM t", "COMMIT"),
+                "copy",
+                        () -> client.addMessage('Q', formatSetId() + "; COPY docks (id, opened) FROM STDIN")
+                                .addCopyData("3\t2027-01-12\n")
+                                .addMessage('c')
+                                .readUntilReady(),
+                "truncate", () -> submit("TRUNCATE docks, t")));
+        Map<String, String> firstResults = runRequests(requestId, requests);
+        assertThat(firstResults.values()).noneMatch(result -> result.contains("E("));
+        id = requestId + "returning";
+        submit("INSERT INTO docks VALUES (4, NULL) RETURNING opened");
+
+        for (String ddl : List.of("ALTER TABLE docks DROP COLUMN opened", "DROP TABLE docks")) {
+            client.runQuery(ddl);
+            resetTable();
+            assertThat(runRequests(requestId, requests)).as(ddl).isEqualTo(firstResults);
+            id = requestId + "parsed";
+            assertThat(runWithParameter(client, update, "2027-01-09")).endsWith("E(TM002) Z(I)");
+            id = requestId + "returning";
+            assertThat(submit("INSERT INTO docks VALUES (4, NULL) RETURNING opened"))
+                    .endsWith("E(TM001) Z(I)");
+            id = requestId + "unused";
+            assertThat(runWithParameter(client, update, "2027-01-08")).matches(".*E\\(42(703|P01)\\) Z\\(I\\)");
+        }
+        assertThat(readTable()).isEqualTo("0=0");
+    }
+
+    private Map<String, String> runRequests(String idPrefix, Map<String, Supplier<String>> requests) {
+        Map<String, String> results = new TreeMap<>();
+        requests.forEach((name, request) -> {
+            id = idPrefix + name;
+            results.put(name, request.get());
+        });
+        return results;
     }
 
     @Test

@@ -1,0 +1,73 @@
+package dev.tidemark.gateway.session;
+
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.gateway.plan.CompiledStatement;
+import dev.tidemark.gateway.transaction.SessionResources;
+import dev.tidemark.sql.copy.CopyOptions;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.statement.PlannedStatement;
+import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.ParsedStatement;
+import dev.tidemark.sql.syntax.StatementKind;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Lets a write that no longer plans, as after DROP COLUMN, reach the outcome of its request id. Such a statement gets a
+ * placeholder plan that is never current, so the coordinator plans it again, and reports the error unless it is a resubmission.
+ */
+final class UnplannableWrites {
+    private static final long NO_CATALOG_VERSION = -1;
+    private static final StatementPlan.Write NO_PLAN =
+            new StatementPlan.Write(new Plan.Values(List.of(), List.of()), 0, List.of());
+
+    private UnplannableWrites() {}
+
+    /** Throws {@code failure}, the planning error of {@code parsed}, unless that is a write under a committed request id. */
+    static void checkMayBeResubmitted(SessionResources resources, ParsedStatement parsed, SqlException failure) {
+        TransactionId.Request id = resources.settings().peekRequestId();
+        boolean isWrite =
+                (parsed.kind() == StatementKind.BLIND_WRITE || parsed.kind() == StatementKind.READ_DEPENDENT_WRITE)
+                        && !(parsed.node() instanceof DataStatement.Explain);
+        if (id == null
+                || !isWrite
+                || failure.getState().isRetryable()
+                || resources
+                                .coordinator()
+                                .getOutcomes()
+                                .findCommitted(id, resources.activity().getCancellation())
+                        == null) {
+            throw failure;
+        }
+    }
+
+    /** The placeholder has no result columns, and parameters without a declared type are text. */
+    static CompiledStatement createPlaceholder(ParsedStatement parsed, List<SqlType> declaredTypes) {
+        Action action = switch (parsed.node()) {
+            case DataStatement.Truncate truncate ->
+                new Action.Truncate(Collections.nCopies(truncate.tables().size(), NO_PLAN));
+            case DataStatement.CopyIn copy ->
+                new Action.CopyIn(NO_PLAN, copy.table().name(), List.of(), CopyOptions.parseOptions(copy.options()));
+            default -> new Action.Write(NO_PLAN);
+        };
+        List<SqlType> types = IntStream.range(0, Math.max(parsed.parameterCount(), declaredTypes.size()))
+                .mapToObj(index -> index < declaredTypes.size()
+                                && !declaredTypes.get(index).equals(SqlType.UNKNOWN)
+                        ? declaredTypes.get(index)
+                        : SqlType.TEXT)
+                .toList();
+        return new CompiledStatement(
+                parsed,
+                new PlannedStatement(action, types, null),
+                NO_CATALOG_VERSION,
+                List.of(),
+                List.of(),
+                null,
+                List.of());
+    }
+}
