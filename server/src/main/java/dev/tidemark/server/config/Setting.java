@@ -27,7 +27,8 @@ public enum Setting {
     REPLICATION_FACTOR("3", "the number of replicas of each partition"),
     WORKER_DOWN_SECONDS("60", "how long a worker may be down before its partitions are copied to others"),
     HISTORY_RETENTION_SECONDS("60", "how long past timestamps stay readable"),
-    OUTCOME_RETENTION_SECONDS("600", "how long the outcomes of transactions can be looked up"),
+    OUTCOME_RETENTION_SECONDS(
+            "600", "for how much serving time timed request ids, session outcomes and result rows are kept"),
     MAX_SESSIONS("20000", "the most client sessions on this gateway"),
     PID_FILE("", "a file that holds the process id and is locked while the node runs");
 
