@@ -58,7 +58,7 @@ NOT_EQUAL: '<>'; LESS_OR_EQUAL: '<='; GREATER_OR_EQUAL: '>=';
 
 STRING: 'e'? '\'' {scanQuoted();};
 DOLLAR_STRING: '$' (LETTER (LETTER | [0-9])*)? '$' {scanDollarString();};
-PREFIXED_STRING: ('b' | 'x' | 'n' | 'u&') '\'' {scanQuoted();};
+PREFIXED_STRING: (('b' | 'x' | 'n' | 'u&') '\'' | 'u&"') {scanQuoted();};
 INTEGER: DIGITS;
 DECIMAL: (DIGITS '.' DIGITS? | '.' DIGITS) EXPONENT? | DIGITS EXPONENT;
 NUMBER_WITH_SUFFIX: (DIGITS ('.' DIGITS?)? | '.' DIGITS) LETTER;
@@ -69,6 +69,6 @@ QUOTED_IDENTIFIER: '"' {scanQuoted();};
 UNEXPECTED: .;
 
 fragment DIGITS: [0-9]+ ('_' [0-9]+)*;
-fragment EXPONENT: 'e' [+-]? [0-9]+;
+fragment EXPONENT: 'e' [+-]? DIGITS;
 fragment LETTER: [a-z_];
 fragment NON_ASCII options { caseInsensitive = false; }: [\u0080-\u{10FFFF}];

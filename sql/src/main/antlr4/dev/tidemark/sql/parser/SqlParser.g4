@@ -24,7 +24,7 @@ plannable: with? (queryTail (AS OF asOf=operand)? | insert | update | delete);
 
 withOptions: WITH '(' option (',' option)* ')';
 option: name=label '='? (optionValue | '(' identifier (',' identifier)* ')' | star='*')?;
-optionValue: STRING | '-'? (INTEGER | DECIMAL) | identifier | TRUE | FALSE | ON | BINARY;
+optionValue: STRING | ('+' | '-')? (INTEGER | DECIMAL) | identifier | TRUE | FALSE | ON | BINARY;
 legacyCopyOption: flag=(BINARY | CSV | HEADER) | name=(DELIMITER | NULL | QUOTE | ESCAPE | ENCODING) AS? STRING;
 
 insert
@@ -108,9 +108,9 @@ sessionCommand
     | FETCH (NEXT | FORWARD | FORWARD? (INTEGER | ALL))? (FROM | IN)? identifier      # fetch
     | CLOSE (ALL | identifier)                                                        # close
     | UNLISTEN ('*' | identifier)                                                     # unlisten
-    | (VACUUM FULL? VERBOSE? ANALYZE? | ANALYZE VERBOSE?) ('(' option (',' option)* ')')?
+    | (VACUUM FULL? VERBOSE? ANALYZE? | (ANALYZE | ANALYSE) VERBOSE?) ('(' option (',' option)* ')')?
         (qualifiedName (',' qualifiedName)*)?                                         # vacuum
-    | REFRESH MATERIALIZED VIEW CONCURRENTLY? qualifiedName                           # refresh
+    | REFRESH MATERIALIZED VIEW CONCURRENTLY? qualifiedName (WITH DATA)?              # refresh
     ;
 timeZone: DEFAULT | LOCAL | INTERVAL STRING (HOUR TO MINUTE)? | optionValue;
 transactionModes: (transactionMode (','? transactionMode)*)?;
@@ -209,7 +209,7 @@ expressionList: expression (',' expression)*;
 window: (PARTITION BY expressionList)? orderBy?;
 intervalUnit: YEAR | MONTH | DAY | HOUR | MINUTE | SECOND;
 
-typeName: simpleType (array=ARRAY | array='[' INTEGER? ']')?;
+typeName: (INTERVAL intervalUnit | simpleType) (array=ARRAY ('[' INTEGER ']')? | array='[' INTEGER? ']')?;
 simpleType
     : DOUBLE PRECISION
     | (CHARACTER | CHAR) VARYING typeModifiers?

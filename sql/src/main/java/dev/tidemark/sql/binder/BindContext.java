@@ -16,8 +16,10 @@ import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.syntax.QueryNode;
+import dev.tidemark.sql.syntax.ParsedStatement;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +35,7 @@ public final class BindContext {
     private final PlanningContext planning = new PlanningContext();
     private final Decorrelator decorrelator = new Decorrelator(planning);
     private final Functions functions;
+    private final List<SqlType> declaredTypes;
     private final List<SqlType> parameterTypes;
     private final Set<Integer> dependencyIds = new TreeSet<>();
 
@@ -49,7 +52,9 @@ public final class BindContext {
     public BindContext(Catalog catalog, SystemCatalog systemCatalog, List<SqlType> parameterTypes) {
         this.catalog = catalog;
         this.systemCatalog = systemCatalog;
+        this.declaredTypes = parameterTypes;
         this.parameterTypes = new ArrayList<>(parameterTypes);
+        Collections.replaceAll(this.parameterTypes, ParsedStatement.STRING_LITERAL_TYPE, SqlType.UNKNOWN);
         this.functions = new Functions(
                 () -> {
                     readsObjectNames = true;
@@ -157,7 +162,9 @@ public final class BindContext {
 
     /** Returns {@code expression} with the type that has been inferred for it since it was bound, if it is a parameter. */
     Expression refreshType(Expression expression) {
-        return expression instanceof Parameter parameter && parameter.type().equals(SqlType.UNKNOWN)
+        return expression instanceof Parameter parameter
+                        && parameter.type().equals(SqlType.UNKNOWN)
+                        && !declaredTypes.get(parameter.index()).equals(ParsedStatement.STRING_LITERAL_TYPE)
                 ? createParameter(parameter.index())
                 : expression;
     }

@@ -20,6 +20,10 @@ final class OverloadTable<T> {
         int open = declaration.indexOf('(');
         for (String name : Splitter.on(' ').split(declaration.substring(0, open))) {
             Signature signature = Signature.parseDeclaration(name + declaration.substring(open));
+            signatures
+                    .get(name)
+                    .removeIf(earlier -> earlier.parameters().equals(signature.parameters())
+                            && signature.identifier().contains("#2"));
             signatures.put(name, signature);
             Verify.verify(
                     implementations.put(signature.identifier(), implementation) == null,

@@ -14,7 +14,8 @@ import java.util.List;
  *
  * <p>Types have their catalog names, or are {@code any}, {@code anyelement} or {@code anyarray}. A last type that ends in
  * {@code ...} repeats at least once. The trailing pseudo-parameters {@code $zone}, {@code $now} and {@code $entropy} are
- * supplied by resolution. A set-returning function may list several results as {@code name type}.
+ * supplied by resolution. A token such as {@code #2} among them is a version: it replaces the earlier overload for new
+ * statements, while stored definitions keep the earlier results. A set-returning function may list several results as {@code name type}.
  *
  * @param identifier the declaration without its result, which plans and the catalog store
  */
@@ -68,6 +69,7 @@ record Signature(
                 case "$zone" -> hiddenArguments.add(Intrinsics.TIME_ZONE);
                 case "$now" -> hiddenArguments.add(Intrinsics.NOW);
                 case "$entropy" -> hiddenArguments.add(Entropy.UNSEEDED);
+                case "#2" -> {}
                 default -> parameters.add(Formal.parseFormal(parameter.replace(VARIADIC_SUFFIX, "")));
             }
         }

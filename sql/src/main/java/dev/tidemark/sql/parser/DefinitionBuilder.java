@@ -3,6 +3,7 @@ package dev.tidemark.sql.parser;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.parser.SqlParser.AddColumnContext;
 import dev.tidemark.sql.parser.SqlParser.AddConstraintContext;
@@ -158,6 +159,7 @@ final class DefinitionBuilder {
             ColumnDefinitionContext context, List<Definition.Constraint> constraints) {
         String name = Tokens.getName(context.identifier());
         SqlType serialType = context.typeName().array != null
+                        || context.typeName().simpleType() == null
                 ? null
                 : SERIAL_TYPES.get(TypeBuilder.getTypeName(context.typeName().simpleType()));
         Definition.Identity identity = serialType == null ? null : Definition.Identity.SERIAL;
@@ -188,12 +190,13 @@ final class DefinitionBuilder {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
         }
+        SqlType type = serialType != null ? serialType : TypeBuilder.buildType(context.typeName());
+        if (type.kind() == TypeKind.BPCHAR && type.precision() < 0) {
+            // Its values would lose their trailing spaces.
+            throw SqlException.createUnsupported("a column of type bpchar without a length");
+        }
         return new Definition.ColumnSpecification(
-                name,
-                serialType != null ? serialType : TypeBuilder.buildType(context.typeName()),
-                notNullDeclarations.contains(true),
-                defaultValue,
-                identity);
+                name, type, notNullDeclarations.contains(true), defaultValue, identity);
     }
 
     private static Definition.Identity buildIdentity(ColumnConstraintContext context) {
@@ -217,7 +220,6 @@ final class DefinitionBuilder {
                 : new Definition.Key(name, context.PRIMARY() != null, Tokens.getNames(context.nameList()));
     }
 
-    /** Directions, operator classes, INCLUDE, storage parameters and the predicate of an index that is not unique are dropped, because they affect no result. */
     private Definition buildCreateView(CreateViewContext create) {
         boolean materialized = create.MATERIALIZED() != null;
         Map<String, List<String>> options = Options.buildOptions(
@@ -235,6 +237,7 @@ final class DefinitionBuilder {
                 Tokens.getSourceText(create.query().getStart(), create.query().getStop()));
     }
 
+    /** Directions, operator classes, INCLUDE, storage parameters and the predicate of an index that is not unique are dropped, because they affect no result. */
     private Definition buildCreateIndex(CreateIndexContext context) {
         if (context.UNIQUE() != null && context.where() != null) {
             throw SqlException.createUnsupported("a unique partial index");

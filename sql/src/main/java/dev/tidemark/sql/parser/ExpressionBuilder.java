@@ -47,14 +47,12 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the syntax trees of expressions. One instance serves one statement. */
 final class ExpressionBuilder {
-    private static final Set<String> CODE_POINT_COLLATIONS = Set.of("C", "POSIX", "default", "ucs_basic", "pg_c_utf8");
 
     private final QueryBuilder queries;
     private int parameterCount;
@@ -216,7 +214,7 @@ final class ExpressionBuilder {
                 new ExpressionNode.Cast(buildExpression(cast.expression()), TypeBuilder.buildType(cast.typeName()));
             case TypedLiteralContext literal ->
                 new ExpressionNode.Cast(
-                        buildLiteral(literal.STRING().getSymbol()), TypeBuilder.buildSimpleType(literal.simpleType()));
+                        buildLiteral(literal.STRING().getSymbol()), TypeBuilder.buildLiteralType(literal.simpleType()));
             case IntervalLiteralContext literal -> buildInterval(literal);
             case ScalarSubqueryContext subquery -> buildSubquery(subquery.subquery());
             case ExistsContext exists ->
@@ -226,6 +224,11 @@ final class ExpressionBuilder {
                         ? new ExpressionNode.ArraySubquery(
                                 queries.buildQuery(array.subquery().query()))
                         : new ExpressionNode.ArrayConstructor(buildList(array.expressionList()));
+            case SubscriptContext subscript
+            when subscript.operand() instanceof PostfixCastContext cast
+                    && cast.typeName().ARRAY() != null ->
+                throw Tokens.createSyntaxError(
+                        "syntax error", subscript.expression().getStart());
             case SubscriptContext subscript ->
                 new ExpressionNode.Subscript(
                         buildOperand(subscript.operand()), buildExpression(subscript.expression()));
@@ -236,11 +239,7 @@ final class ExpressionBuilder {
                         buildAll(choice.results),
                         buildOptional(choice.otherwise));
             case CollateContext collate -> {
-                String collation =
-                        Tokens.getQualifiedName(collate.qualifiedName()).name();
-                if (!CODE_POINT_COLLATIONS.contains(collation)) {
-                    throw SqlException.createUnsupported("collation \"" + collation + "\"");
-                }
+                Collations.checkCollation(collate);
                 yield buildOperand(collate.operand());
             }
             default -> buildKeywordCall(context);
@@ -282,6 +281,8 @@ final class ExpressionBuilder {
                         arguments.toArray(new ExpressionNode[0]));
             }
             case ContextValueContext value -> buildContextValue(value);
+            case QuantifierContext _ ->
+                throw SqlException.createUnsupported("ANY or ALL other than as the whole right operand of an operator");
             default -> throw Tokens.createSyntaxError("syntax error", context.getStart());
         };
     }

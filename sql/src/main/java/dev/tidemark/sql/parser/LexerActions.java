@@ -30,11 +30,15 @@ abstract class LexerActions extends Lexer {
         setType(SqlLexer.IDENTIFIER);
     }
 
-    /** Scans a string or quoted identifier, in which a doubled quote is a quote. After the prefix E, a backslash escapes any character. */
+    /** Scans a string or quoted identifier, in which a doubled quote is a quote. Two strings that white space with a line break separates are one. After the prefix E, a backslash escapes any character. */
     final void scanQuoted() {
         int quote = _input.LA(-1);
         boolean hasEscapes = _input.index() - _tokenStartCharIndex > 1;
-        while (_input.LA(1) != quote || _input.LA(2) == quote) {
+        while (_input.LA(1) != quote || _input.LA(2) == quote || (quote == '\'' && measureContinuation() > 0)) {
+            if (_input.LA(1) == quote && _input.LA(2) != quote) {
+                _input.seek(_input.index() + measureContinuation() + 2);
+                continue;
+            }
             boolean isPair = _input.LA(1) == quote || (hasEscapes && _input.LA(1) == '\\');
             if (_input.LA(isPair ? 2 : 1) == IntStream.EOF) {
                 throw createError(quote == '"' ? "unterminated quoted identifier" : "unterminated quoted string");
@@ -42,6 +46,17 @@ abstract class LexerActions extends Lexer {
             _input.seek(_input.index() + (isPair ? 2 : 1));
         }
         _input.consume();
+    }
+
+    /** Returns the length of the white space after the quote at the input position if it continues the string, and otherwise 0. */
+    private int measureContinuation() {
+        int length = 0;
+        boolean hasNewline = false;
+        while (" \t\r\n\f".indexOf(_input.LA(2 + length)) >= 0) {
+            hasNewline |= _input.LA(2 + length) == '\n';
+            length++;
+        }
+        return hasNewline && _input.LA(2 + length) == '\'' ? length : 0;
     }
 
     private void consumeWhile(IntPredicate isPart) {

@@ -2,6 +2,7 @@ package dev.tidemark.sql.parser;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.syntax.ParsedStatement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -29,7 +30,7 @@ public final class LiteralNormalizer {
      * A statement whose literals became parameters. If it fails to parse or plan, the caller must use the original text.
      *
      * @param sourceText the original statement, as in {@code ParsedStatement}
-     * @param parameterTypes the declared types; that of a string literal is unknown, and planning infers it
+     * @param parameterTypes the declared types; planning infers that of a string literal
      * @param parameterTexts the values, in the text format of the inferred types
      */
     public record Normalized(
@@ -74,7 +75,7 @@ public final class LiteralNormalizer {
                                 : token.getText().replace("_", ""));
                 types.add(
                         isString
-                                ? SqlType.UNKNOWN
+                                ? ParsedStatement.STRING_LITERAL_TYPE
                                 : Tokens.parseNumber(token.getText(), token.getType() == SqlLexer.INTEGER)
                                         .type());
                 text.append('$').append(values.size());

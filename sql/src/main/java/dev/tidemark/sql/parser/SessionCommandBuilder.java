@@ -1,6 +1,8 @@
 package dev.tidemark.sql.parser;
 
+import dev.tidemark.core.Interval;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.parser.SqlParser.BeginContext;
 import dev.tidemark.sql.parser.SqlParser.CloseContext;
@@ -28,6 +30,8 @@ import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
+import dev.tidemark.sql.value.DateTimeFormats;
+import dev.tidemark.sql.value.DateTimes;
 import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -178,8 +182,15 @@ final class SessionCommandBuilder {
         if (context.INTERVAL() == null) {
             return context.optionValue() == null ? null : Options.getValue(context.optionValue());
         }
-        String offset = StringLiterals.decodeString(context.STRING().getSymbol());
-        return "<" + offset + ">" + (offset.startsWith("-") ? "+" : "-") + offset.replaceFirst("^[+-]", "");
+        String text = StringLiterals.decodeString(context.STRING().getSymbol());
+        Interval interval = (Interval) ValueFormats.parseText(text, SqlType.INTERVAL, ZoneOffset.UTC);
+        if (interval.months() != 0 || interval.days() != 0 || Math.abs(interval.micros()) >= Interval.MICROS_PER_DAY) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "time zone interval \"" + text + "\" must be shorter than a day");
+        }
+        int seconds = (int) (interval.micros() / DateTimes.MICROS_PER_SECOND);
+        return "<" + DateTimeFormats.appendOffset(new StringBuilder(), seconds, false) + ">"
+                + DateTimeFormats.appendOffset(new StringBuilder(), -seconds, false);
     }
 
     static @Nullable String getSettingValue(SettingAssignmentContext context) {

@@ -12,22 +12,31 @@ import org.antlr.v4.runtime.Token;
 /** Decodes standard, escape and dollar-quoted string literals. */
 final class StringLiterals {
     private static final Pattern ESCAPE = Pattern.compile(
-            "''|\\\\(?:(?<octal>[0-7]{1,3})|x(?<hex>\\p{XDigit}{1,2})|u(?<high>[dD][89abAB]\\p{XDigit}{2})\\\\u(?<low>[dD][c-fC-F]\\p{XDigit}{2})"
+            "(?<continuation>'\\s+')|''|\\\\(?:(?<octal>[0-7]{1,3})|x(?<hex>\\p{XDigit}{1,2})|u(?<high>[dD][89abAB]\\p{XDigit}{2})\\\\u(?<low>[dD][c-fC-F]\\p{XDigit}{2})"
                     + "|(?<codePoint>u\\p{XDigit}{4}|U\\p{XDigit}{8})|(?<other>.))",
             Pattern.DOTALL);
+
+    /** A doubled quote, or the end of one part of a string and the start of the next. */
+    private static final Pattern QUOTE_PAIR = Pattern.compile("'\\s*'");
 
     private StringLiterals() {}
 
     static String decodeString(Token token) {
         String text = token.getText();
         return switch (text.charAt(0)) {
-            case '\'' -> text.substring(1, text.length() - 1).replace("''", "'");
+            case '\'' -> decodeQuotes(text.substring(1, text.length() - 1));
             case '$' -> {
                 int delimiterLength = text.indexOf('$', 1) + 1;
                 yield text.substring(delimiterLength, text.length() - delimiterLength);
             }
             default -> decodeEscapes(text.substring(2, text.length() - 1), token);
         };
+    }
+
+    private static String decodeQuotes(String body) {
+        return body.indexOf('\'') < 0
+                ? body
+                : QUOTE_PAIR.matcher(body).replaceAll(pair -> pair.group().length() == 2 ? "'" : "");
     }
 
     /** Octal and hexadecimal escapes denote bytes, so the result is assembled in UTF-8 and then validated. */
@@ -42,7 +51,7 @@ final class StringLiterals {
                 bytes.write(Integer.parseInt(escape.group("octal"), 8));
             } else if (escape.group("hex") != null) {
                 bytes.write(HexFormat.fromHexDigits(escape.group("hex")));
-            } else {
+            } else if (escape.group("continuation") == null) {
                 bytes.writeBytes(decodeCharacter(escape, token).getBytes(StandardCharsets.UTF_8));
             }
         }

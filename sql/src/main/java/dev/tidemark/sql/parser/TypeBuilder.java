@@ -1,8 +1,11 @@
 package dev.tidemark.sql.parser;
 
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.parser.SqlParser.SimpleTypeContext;
 import dev.tidemark.sql.parser.SqlParser.TypeNameContext;
+import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.List;
 
@@ -11,11 +14,20 @@ final class TypeBuilder {
     private TypeBuilder() {}
 
     static SqlType buildType(TypeNameContext context) {
+        if (context.intervalUnit() != null) {
+            throw SqlException.createUnsupported("an interval type with fields");
+        }
         SqlType type = buildSimpleType(context.simpleType());
         return context.array == null ? type : type.toArrayType();
     }
 
-    static SqlType buildSimpleType(SimpleTypeContext context) {
+    /** Before a string, {@code char} has no length, instead of the length 1. */
+    static SqlType buildLiteralType(SimpleTypeContext context) {
+        SqlType type = buildSimpleType(context);
+        return context.typeModifiers() == null ? type.withoutModifiers() : type;
+    }
+
+    private static SqlType buildSimpleType(SimpleTypeContext context) {
         List<Integer> modifiers = context.typeModifiers() == null
                 ? List.of()
                 : context.typeModifiers().INTEGER().stream()
@@ -26,9 +38,15 @@ final class TypeBuilder {
 
     static String getTypeName(SimpleTypeContext context) {
         if (context.qualifiedName() != null) {
-            String name = Tokens.getQualifiedName(context.qualifiedName()).name();
-            boolean isQuoted = context.qualifiedName().getStop().getType() == SqlLexer.QUOTED_IDENTIFIER;
-            return isQuoted && name.equals("char") ? "\"char\"" : name;
+            QualifiedName name = Tokens.getQualifiedName(context.qualifiedName());
+            if (!name.canResolveIn(QualifiedName.CATALOG_SCHEMA)) {
+                throw "information_schema".equals(name.schema())
+                        ? SqlException.createUnsupported("type " + name)
+                        : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
+            }
+            boolean isKeyword =
+                    name.schema() == null && context.qualifiedName().getStop().getType() != SqlLexer.QUOTED_IDENTIFIER;
+            return !isKeyword && name.name().equals("char") ? "\"char\"" : name.name();
         }
         if (context.DOUBLE() != null) {
             return "double precision";

@@ -3,9 +3,11 @@ package dev.tidemark.sql.parser;
 import dev.tidemark.core.SqlException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -14,20 +16,38 @@ final class UnsupportedSyntax {
     private static final int CONTEXT_TOKEN_COUNT = 3;
 
     private static final Pattern STATEMENT = Pattern.compile(
-            "(?:CALL|CHECKPOINT|CLUSTER|COMMENT ON (?:CONSTRAINT|DATABASE|EXTENSION|FUNCTION|SCHEMA|TYPE)|DO|FETCH (?:ABSOLUTE|BACKWARD|FIRST|LAST|PRIOR|RELATIVE)|GRANT|IMPORT|LISTEN|LOAD|LOCK|MERGE|MOVE|NOTIFY|REASSIGN"
+            "(?:CALL|CHECKPOINT|CLUSTER|DO|FETCH (?:ABSOLUTE|BACKWARD|FIRST|LAST|PRIOR|RELATIVE)|GRANT|IMPORT|LISTEN|LOAD|LOCK|MERGE|MOVE|NOTIFY|REASSIGN"
+                    + "|COMMENT ON (?!TABLE |COLUMN |INDEX |VIEW |MATERIALIZED )\\w+|COPY BINARY|COPY \\( (?:INSERT|UPDATE|DELETE|MERGE)"
                     + "|REINDEX|REVOKE|SECURITY LABEL|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) PREPARED"
-                    + "|SET (?:CONSTRAINTS|ROLE|SCHEMA|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT)|ALTER (?:INDEX|VIEW|MATERIALIZED VIEW)"
-                    + "|(?:CREATE|ALTER|DROP) (?:OR REPLACE )?(?:AGGREGATE|CAST|COLLATION|DATABASE|DEFAULT PRIVILEGES|DOMAIN|EXTENSION"
-                    + "|FUNCTION|GROUP|LANGUAGE|OPERATOR|OWNED|POLICY|PROCEDURE|PUBLICATION|RULE|SCHEMA|SEQUENCE|SERVER|STATISTICS"
-                    + "|SUBSCRIPTION|TABLESPACE|TRIGGER|TYPE|(?:GLOBAL|LOCAL|TEMP|TEMPORARY|FOREIGN|RECURSIVE) \\w+))\\b");
+                    + "|SET (?:LOCAL |SESSION )?(?:CONSTRAINTS|ROLE|SCHEMA|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT|XML OPTION|NAMES)"
+                    + "|ALTER (?:INDEX|VIEW|MATERIALIZED VIEW|TABLE ALL|(?:USER|ROLE) (?:ALL|CURRENT_USER|CURRENT_ROLE|SESSION_USER))"
+                    + "|(?:CREATE|ALTER|DROP) (?:OR REPLACE )?(?:UNLOGGED )?(?:ACCESS METHOD|AGGREGATE|CAST|COLLATION|CONSTRAINT TRIGGER|CONVERSION"
+                    + "|DATABASE|DEFAULT \\w+|DOMAIN|EVENT TRIGGER|EXTENSION|FUNCTION|GROUP|LANGUAGE|LARGE OBJECT|OPERATOR|OWNED|POLICY|PROCEDURE"
+                    + "|PUBLICATION|ROUTINE|RULE|SCHEMA|SEQUENCE|SERVER|STATISTICS|SUBSCRIPTION|TABLESPACE|TEXT SEARCH|TRANSFORM|TRIGGER|TYPE"
+                    + "|USER MAPPING|(?:GLOBAL|LOCAL|TEMP|TEMPORARY|FOREIGN|RECURSIVE|TRUSTED|PROCEDURAL) \\w+))\\b");
+
+    /** Words of PostgreSQL's grammar that this grammar lacks. One of them at or just before the failure names the feature. */
+    private static final Set<String> MISSING_KEYWORDS = Set.of("""
+ACCESS ASYMMETRIC ATTACH BYPASSRLS CLUSTER COLLATION COMPRESSION CONNECTION CREATEDB CREATEROLE CURRENT DETACH DISABLE \
+ENABLE ENFORCED EXPRESSION FORCE FREEZE INHERIT LOGGED MERGE NATIONAL NFC NFD NFKC NFKD NOBYPASSRLS NOCREATEDB \
+NOCREATEROLE NOINHERIT NOLOGIN NOREPLICATION NOSUPERUSER OIDS OWNER REPLICA REPLICATION SCHEMA SETOF STATISTICS STORAGE SYSID \
+TABLESPACE VALID VALIDATE""".split(" "));
+
+    /** The functions that have a syntax of their own between their parentheses. */
+    private static final Pattern SPECIAL_FUNCTION = Pattern.compile(
+            "XML[A-Z]+|JSON(_(ARRAY|OBJECT)(AGG)?|_EXISTS|_QUERY|_SERIALIZE|_TABLE|_VALUE)?|TREAT|NORMALIZE|OVERLAY");
 
     /** Each pattern is searched in the tokens around the failing one, which is preceded by {@code @}. */
     private static final List<Feature> FEATURES = List.of(
             new Feature("\\) OVER (\\( )?@(?!ROWS|RANGE|GROUPS)\\w|@WINDOW\\b", "a named window"),
-            new Feature("@(ROWS|RANGE|GROUPS) (BETWEEN|UNBOUNDED|CURRENT|\\S+ PRECEDING)", "a window frame"),
+            new Feature(
+                    "@(ROWS|RANGE|GROUPS) (BETWEEN|UNBOUNDED|CURRENT|INTERVAL|[\\d$(]|\\S+ PRECEDING)",
+                    "a window frame"),
             new Feature("WITHIN @?GROUP", "WITHIN GROUP"),
             new Feature("WITH RECURSIVE @", "WITH RECURSIVE"),
-            new Feature("(AS|MATERIALIZED) @?\\( @?(INSERT|UPDATE|DELETE|MERGE)", "a data-modifying statement in WITH"),
+            new Feature(
+                    "(AS|MATERIALIZED) @?\\( @?(INSERT|UPDATE|DELETE|MERGE)|^.* \\) @(INSERT INTO|UPDATE \\w+ SET|DELETE FROM)",
+                    "a data-modifying statement in WITH"),
             new Feature("GROUPING @?SETS", "GROUPING SETS"),
             new Feature("@TABLESAMPLE", "TABLESAMPLE"),
             new Feature("@FOREIGN|@REFERENCES", "a foreign key constraint"),
@@ -53,27 +73,59 @@ final class UnsupportedSyntax {
             new Feature("@PLACING", "OVERLAY with PLACING"),
             new Feature("ROWS @?FROM @?\\(", "ROWS FROM"),
             new Feature("@:", "an array slice"),
-            new Feature("\\[ @\\[|\\] @\\[", "a multidimensional array"),
+            new Feature("\\[ @\\[|\\] @?\\[ @?[\\]\\[]|\\] @\\[", "a multidimensional array"),
             new Feature("\\) @\\.", "field selection"),
             new Feature("\\. @\\*", "a whole-row reference"),
-            new Feature("@([BXN]|U&)'", "a bit, national or Unicode string literal"),
+            new Feature("@([BXN]|U&)['\"]", "a bit, national or Unicode string literal"),
             new Feature("@0[XOB]\\b", "a non-decimal integer literal"),
             new Feature("IS (NOT )?@(JSON|DOCUMENT|NORMALIZED)", "this IS predicate"),
-            new Feature("@USING [<>]", "ORDER BY with USING"),
+            new Feature("@USING ([<>~]|OPERATOR)", "ORDER BY with USING"),
             new Feature("\\) @WHERE", "a WHERE clause in this position"),
             new Feature(
                     "(INTERVAL( \\?)?|YEAR|DAY|HOUR|MINUTE) @(YEAR|MONTH|DAY|HOUR|MINUTE|SECOND|TO)\\b",
                     "an interval with a range of fields"),
             new Feature("AT @LOCAL", "AT LOCAL"),
+            new Feature("SECOND @\\(|INTERVAL @\\(", "an interval precision in this position"),
+            new Feature("(BIT|NCHAR) @?VARYING|NATIONAL @?CHAR", "this type"),
+            new Feature("@OPERATOR \\(|OPERATOR \\( @|OPERATOR \\( \\w+ \\. @", "OPERATOR() as a prefix"),
+            new Feature("\\) @(::|\\|\\|)", "an operator on the result of IN without parentheses"),
+            new Feature(
+                    "[\\w)?] @(ALL|ASC|CHECK|COLUMN|DEFAULT|DESC|END|FULL|LEFT|RIGHT|TABLE|UNIQUE|USER)( ,| FROM|$)",
+                    "a reserved word as an alias without AS"),
+            new Feature("@SIMILAR \\?|SIMILAR @\\?|FOR \\S+ @FROM", "this form of SUBSTRING"),
+            new Feature("GROUP BY (@DISTINCT|@?ALL)|, \\( @\\)", "this form of GROUP BY"),
+            new Feature("\\w \\) (@AS|AS @(?!OF\\b))", "an alias in this position"),
+            new Feature("FOR @READ ONLY", "FOR READ ONLY"),
+            new Feature("COLLATION FOR", "COLLATION FOR"),
+            new Feature("@ONLY\\b|ONLY @\\(|(FROM|JOIN|TABLE|UPDATE|TRUNCATE|INTO) \\w+ @\\*", "table inheritance"),
+            new Feature(
+                    "(FROM|JOIN|,) (@(CAST \\(|CURRENT_\\w+|LOCALTIME|SESSION_USER|USER\\b)|(TRIM|SUBSTRING|EXTRACT|POSITION) @\\()",
+                    "this function in FROM"),
+            new Feature("\\. \\* @?AS", "an alias of all columns"),
+            new Feature("@OF\\b|\\bOF @|@BETWEEN( |$)", "OF or BETWEEN in this position"),
             new Feature("\\d , @-", "a negative type modifier"),
-            new Feature("CONFLICT \\( \\w+ @\\(", "an expression as a conflict target"),
-            new Feature("SET \\w+ @[.\\[]", "an assignment to part of a column"),
-            new Feature("EXPLAIN( \\w+)? @(EXECUTE|CREATE|DECLARE|MERGE)", "EXPLAIN of this statement"),
-            new Feature("\\w @(RE)?SET \\(", "a storage parameter"),
+            new Feature("(SET|[,(]) \\w+ @[.\\[]", "an assignment to part of a column"),
+            new Feature(
+                    "(EXPLAIN|ANALYZE|VERBOSE|\\)) @(EXECUTE|CREATE|DECLARE|REFRESH)\\b", "EXPLAIN of this statement"),
+            new Feature("\\w @?(RE)?SET @?\\(", "a storage parameter"),
             new Feature("@INTO", "SELECT INTO"));
 
-    private static final Pattern ALTERATION = Pattern.compile(
-            "\\b(IDENTITY|EXPRESSION|INCREMENT|START|OWNER|SCHEMA|ENABLE|DISABLE|ATTACH|DETACH|VALIDATE|REPLICA|STATISTICS|STORAGE|GENERATED|RENAME CONSTRAINT)\\b");
+    /** Clauses that are recognized only in one kind of statement. Each pattern matches its start and then, after a line break, the context. */
+    private static final List<Feature> CLAUSES = List.of(
+            new Feature(
+                    "^ALTER TABLE.*\\n.*\\b(IDENTITY|INCREMENT|START|GENERATED|(RENAME|ALTER) @?CONSTRAINT|SET @?(UNLOGGED|WITHOUT))\\b",
+                    "this form of ALTER TABLE"),
+            new Feature(
+                    "^(ALTER|CREATE).*\\n.*(@NOT NULL \\w|@USING \\w|@WITHOUT|@ON COMMIT|@AS\\b|AS @EXECUTE|\\( @\\)|START @\\+|@RESTART|\\w @\\. \\w+ =|DEFAULT \\S+ @([<>=]|IS\\b))",
+                    "this clause of a definition"),
+            new Feature(
+                    "^(ALTER|CREATE|DROP) (USER|ROLE).*\\n.*@(IN\\b|RENAME|ADMIN\\b|ROLE\\b|USER\\b|ALL\\b|, \\w)",
+                    "this option of a user"),
+            new Feature("^(VACUUM|ANALY[SZ]E).*\\n.*\\w @\\(", "a column list in VACUUM or ANALYZE"),
+            new Feature("^COPY.*\\n.*@(WHERE|USING)", "this clause of COPY"),
+            new Feature(
+                    "\\n.*CONFLICT \\( (@\\(|\\w+ @[(\\w])|\\n.*, \\w+ @\\( \\w+ \\)",
+                    "an expression or operator class in this position"));
 
     private UnsupportedSyntax() {}
 
@@ -100,14 +152,39 @@ final class UnsupportedSyntax {
         }
         String context = joinTokens(tokens, failureIndex - CONTEXT_TOKEN_COUNT, failureIndex) + " @"
                 + joinTokens(tokens, failureIndex, failureIndex + CONTEXT_TOKEN_COUNT);
-        for (Feature feature : FEATURES) {
-            if (feature.pattern().matcher(context).find()) {
-                return feature.name();
+        return Stream.concat(
+                        Stream.concat(
+                                        FEATURES.stream()
+                                                .filter(feature -> feature.pattern()
+                                                        .matcher(context)
+                                                        .find()),
+                                        CLAUSES.stream()
+                                                .filter(clause -> clause.pattern()
+                                                        .matcher(start + "\n" + context)
+                                                        .find()))
+                                .map(Feature::name),
+                        Stream.of(joinTokens(tokens, failureIndex - 1, failureIndex + 2)
+                                        .split(" "))
+                                .filter(MISSING_KEYWORDS::contains)
+                                .map(keyword -> "a clause with " + keyword))
+                .findFirst()
+                .orElseGet(() -> findSpecialFunction(tokens, failureIndex));
+    }
+
+    /** Returns the name of a {@link #SPECIAL_FUNCTION} whose parentheses enclose or start at {@code failureIndex}. */
+    private static @Nullable String findSpecialFunction(List<Token> tokens, int failureIndex) {
+        int depth = 0;
+        for (int index = Math.min(failureIndex, tokens.size() - 1); index > 0; index--) {
+            int type = tokens.get(index).getType();
+            if (type == SqlLexer.CLOSE_PARENTHESIS && index < failureIndex) {
+                depth++;
+            } else if ((type == SqlLexer.OPEN || type == SqlLexer.OPEN_QUERY) && depth-- == 0) {
+                depth = 0;
+                String name = joinTokens(tokens, index - 1, index);
+                if (SPECIAL_FUNCTION.matcher(name).matches()) {
+                    return name;
+                }
             }
-        }
-        Matcher alteration = ALTERATION.matcher(context.replace("@", ""));
-        if (start.startsWith("ALTER TABLE") && alteration.find()) {
-            return "ALTER TABLE ... " + alteration.group();
         }
         return null;
     }

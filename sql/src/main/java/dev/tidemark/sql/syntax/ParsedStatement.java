@@ -1,5 +1,8 @@
 package dev.tidemark.sql.syntax;
 
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+
 /**
  * One statement. It is immutable, so sessions may share it.
  *
@@ -8,4 +11,10 @@ package dev.tidemark.sql.syntax;
  * @param parameterCount the highest {@code $n} in the text
  */
 public record ParsedStatement(
-        String text, StatementNode node, StatementKind kind, String commandTag, int parameterCount) {}
+        String text, StatementNode node, StatementKind kind, String commandTag, int parameterCount) {
+    /**
+     * The declared type of a parameter that stands for a string literal. It is inferred like an unknown type, but separately for each comparison,
+     * so that planning fails where the literal would have several types.
+     */
+    public static final SqlType STRING_LITERAL_TYPE = new SqlType(TypeKind.UNKNOWN, 0, 0, false);
+}

@@ -26,6 +26,7 @@ public enum TimeField {
     DOY,
     ISOYEAR,
     EPOCH,
+    JULIAN,
     TIMEZONE,
     TIMEZONE_HOUR,
     TIMEZONE_MINUTE;
