@@ -27,25 +27,31 @@ final class CallRewrites {
         boolean hasWholeRow = call.arguments().size() == 1
                 && scope.findWholeRow(call.arguments().getFirst()) != null;
         List<ExpressionNode> elements = hasWholeRow
-                ? List.of(createCall(call, "to_jsonb", call.arguments().getFirst()))
+                ? List.of(createCall(
+                        call,
+                        name.equals("json_agg") ? "to_json" : "to_jsonb",
+                        call.arguments().getFirst()))
                 : call.arguments();
         return switch (name) {
             case "row_to_json" -> hasWholeRow ? copyCall(call, "to_json", call.arguments()) : null;
-            case "json_object_agg" -> createCall(call, "to_json", copyCall(call, "jsonb_object_agg", call.arguments()));
+            case "json_object_agg" -> mergeObjects(call, "json");
             case "jsonb_agg" -> createCall(call, "to_jsonb", collectValues(call, elements));
-            case "json_agg" -> createCall(call, "to_json", collectValues(call, elements));
-            case "jsonb_object_agg" ->
-                createCall(
-                        call,
-                        "$jsonb_merge",
-                        collectValues(
-                                call,
-                                List.of(ExpressionNode.Call.of(
-                                        "jsonb_build_object",
-                                        call.arguments(),
-                                        call.name().position()))));
+            case "json_agg" ->
+                ExpressionNode.Call.of(
+                        "$json_agg",
+                        List.of(
+                                collectValues(call, elements),
+                                new ExpressionNode.Literal(hasWholeRow, SqlType.BOOLEAN)),
+                        call.name().position());
+            case "jsonb_object_agg" -> mergeObjects(call, "jsonb");
             default -> null;
         };
+    }
+
+    private static ExpressionNode mergeObjects(ExpressionNode.Call call, String type) {
+        ExpressionNode member = ExpressionNode.Call.of(
+                type + "_build_object", call.arguments(), call.name().position());
+        return createCall(call, "$" + type + "_merge", collectValues(call, List.of(member)));
     }
 
     private static ExpressionNode createCall(ExpressionNode.Call original, String name, ExpressionNode argument) {
@@ -72,8 +78,13 @@ final class CallRewrites {
             throw SqlException.createUnsupported("a named argument of " + call.name());
         }
         Map<Integer, ExpressionNode> valuesByIndex = new HashMap<>();
+        boolean hasNamedArgument = false;
         for (ExpressionNode argument : call.arguments()) {
             String name = getArgumentName(argument);
+            if (name == null && hasNamedArgument) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
+            }
+            hasNamedArgument |= name != null;
             int index = name == null ? valuesByIndex.size() : INTERVAL_PARAMETERS.indexOf(name);
             if (index < 0 || index >= INTERVAL_PARAMETERS.size()) {
                 throw new SqlException(

@@ -58,7 +58,9 @@ final class ConflictBinder {
         if (!table.columns().get(table.primaryKey().getFirst()).hidden()) {
             keysByName.put(table.primaryKeyName(), table.primaryKey());
         }
-        table.uniqueConstraints().forEach(constraint -> keysByName.put(constraint.name(), constraint.columns()));
+        table.uniqueConstraints().stream()
+                .filter(constraint -> node.constraintName() == null || !constraint.indexOnly())
+                .forEach(constraint -> keysByName.put(constraint.name(), constraint.columns()));
         if (node.constraintName() != null) {
             List<Integer> key = keysByName.get(node.constraintName());
             if (key == null) {

@@ -244,9 +244,13 @@ final class ExpressionBinder {
     private Expression bindCast(ExpressionNode.Cast cast) {
         if (cast.operand() instanceof ExpressionNode.ArrayConstructor array
                 && cast.type().isArray()) {
+            List<Expression> elements = bindAll(array.elements());
+            if (elements.stream().anyMatch(element -> element.type().isArray())) {
+                throw SqlException.createUnsupported("a multidimensional array");
+            }
             return new Expression.Tuple(
                     Relations.mapAll(
-                            bindAll(array.elements()),
+                            elements,
                             element -> functions.castExpression(
                                     element, cast.type().toElementType(), CastContext.EXPLICIT)),
                     cast.type());

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import com.google.common.base.Ascii;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The names that an expression can see: those of its own query level, and then those of the enclosing ones. */
 final class Scope {
     static final Scope EMPTY = new Scope(null, List.of(), null, null);
+
+    private static final Set<String> SYSTEM_COLUMN_NAMES = Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
 
     private final @Nullable Scope parent;
     private final List<Field> fields;
@@ -187,6 +190,7 @@ final class Scope {
                 return matches.getFirst();
             }
             if (relationName != null && scope.hasOwnRelation(relationName)) {
+                checkNotSystemColumn(reference);
                 throw createError(
                         SqlState.UNDEFINED_COLUMN,
                         "column " + relationName + "." + reference.name() + " does not exist",
@@ -198,9 +202,10 @@ final class Scope {
                     .withPosition(reference.position())
                     .toException();
         }
-        if (reference.name().equals("current_time")) {
-            throw SqlException.createUnsupported("CURRENT_TIME");
+        if (reference.name().equals("current_time") || reference.name().equals("system_user")) {
+            throw SqlException.createUnsupported(Ascii.toUpperCase(reference.name()));
         }
+        checkNotSystemColumn(reference);
         if (findRelation(reference.name()) instanceof List<Field> row) {
             if (row.getFirst().isWholeRow()) {
                 return row.getFirst();
@@ -264,6 +269,12 @@ final class Scope {
 
     private boolean hasOwnRelation(String relationName) {
         return fields.stream().anyMatch(field -> relationName.equals(field.relationName()));
+    }
+
+    private static void checkNotSystemColumn(ExpressionNode.ColumnReference reference) {
+        if (SYSTEM_COLUMN_NAMES.contains(reference.name())) {
+            throw SqlException.createUnsupported("the system column " + reference.name());
+        }
     }
 
     private static SqlError createMissingRelationError(String relationName) {

@@ -29,7 +29,8 @@ final class WholeRows {
         return call.arguments().stream()
                 .map(argument -> (isCount || JSON_FUNCTIONS.contains(name))
                                 && findFields(argument) instanceof List<Scope.Field> fields
-                        ? selectIfPresent(fields, isCount ? Expressions.TRUE : createObject(fields))
+                        ? selectIfPresent(
+                                fields, isCount ? Expressions.TRUE : createObject(fields, name.contains("jsonb")))
                         : binder.bind(argument))
                 .toList();
     }
@@ -49,11 +50,13 @@ final class WholeRows {
         return fields;
     }
 
-    private Expression createObject(List<Scope.Field> fields) {
+    private Expression createObject(List<Scope.Field> fields, boolean isJsonb) {
         List<Expression> members = fields.stream()
                 .<Expression>flatMap(field -> Stream.of(new Constant(field.name(), SqlType.TEXT), field.column()))
                 .toList();
-        return binder.getContext().getFunctions().resolveFunction("jsonb_build_object", members);
+        return binder.getContext()
+                .getFunctions()
+                .resolveFunction(isJsonb ? "jsonb_build_object" : "$json_row", members);
     }
 
     private static Expression selectIfPresent(List<Scope.Field> fields, Expression value) {

@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.syntax.SessionCommand;
 
@@ -21,8 +22,12 @@ public final class RelationChecks {
                 throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
             }
             if (command.kind() != null && command.kind() != relation.kind()) {
+                // PostgreSQL reports REFRESH of a table as unsupported.
+                boolean isRefreshOfTable = command.kind() == Definition.ObjectKind.MATERIALIZED_VIEW
+                        && relation.kind() == Definition.ObjectKind.TABLE;
                 throw new SqlException(
-                        SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not of the kind " + command.kind());
+                        isRefreshOfTable ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.WRONG_OBJECT_TYPE,
+                        "\"" + name + "\" is not of the kind " + command.kind());
             }
             if (command.columnName() instanceof String columnName
                     && !hasColumn(catalog, relation.ownerId(), columnName)) {

@@ -411,6 +411,12 @@ final class TableEditor {
     }
 
     private void dropConstraint(String name, boolean ifExists) {
+        if (!hasConstraint(name) && name.endsWith("_not_null")) {
+            throw SqlException.createUnsupported("dropping a NOT NULL constraint by its name")
+                    .getError()
+                    .withHint("Use ALTER COLUMN ... DROP NOT NULL.")
+                    .toException();
+        }
         if (!hasConstraint(name)) {
             catalog.reportConflict(
                     ifExists,

@@ -19,6 +19,9 @@ import java.util.UUID;
 
 /** The functions on {@code bytea} and {@code uuid}. */
 final class BinaryFunctions {
+    /** The bytes of a full line, which ends with a line break even if it is the last. */
+    private static final int BASE64_LINE_BYTES = 57;
+
     private static final BaseEncoding BASE64 = BaseEncoding.base64().withSeparator("\n", 76);
 
     private BinaryFunctions() {}
@@ -97,7 +100,9 @@ final class BinaryFunctions {
         Texts.checkLength(2L * bytes.getLength());
         return switch (Ascii.toLowerCase(format)) {
             case "hex" -> bytes.toString();
-            case "base64" -> BASE64.encode(bytes.getArray());
+            case "base64" ->
+                BASE64.encode(bytes.getArray())
+                        + (bytes.getLength() > 0 && bytes.getLength() % BASE64_LINE_BYTES == 0 ? "\n" : "");
             case "escape" -> ByteStrings.formatEscaped(bytes);
             default -> throw createUnknownFormat(format);
         };

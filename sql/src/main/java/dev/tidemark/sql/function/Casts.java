@@ -13,6 +13,7 @@ import dev.tidemark.sql.function.CastRules.Rule;
 import dev.tidemark.sql.value.TimeZones;
 import dev.tidemark.sql.value.TypeModifiers;
 import dev.tidemark.sql.value.ValueFormats;
+import dev.tidemark.sql.value.ZoneAbbreviations;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -125,7 +126,8 @@ public final class Casts {
         }
         Object value = ValueFormats.parseText(text, type, ZoneOffset.UTC);
         if (type.kind() == TypeKind.TIMESTAMPTZ
-                && !value.equals(ValueFormats.parseText(text, type, ZoneOffset.ofHours(1)))) {
+                && (ZoneAbbreviations.mayDependOnSession(text)
+                        || !value.equals(ValueFormats.parseText(text, type, ZoneOffset.ofHours(1))))) {
             return createCall(new Expression.Constant(text, SqlType.TEXT), type, CastContext.EXPLICIT);
         }
         return new Expression.Constant(value, type);

@@ -6,14 +6,17 @@ import com.google.common.math.LongMath;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.value.DateTimes;
 import dev.tidemark.sql.value.Intervals;
 import dev.tidemark.sql.value.TimeZones;
 import dev.tidemark.sql.value.ValueErrors;
+import dev.tidemark.sql.value.ValueFormats;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /** The operators and functions on dates, times and intervals. */
@@ -27,19 +30,19 @@ final class DateTimeFunctions {
         defineTimestampFunctions(registry, "timestamptz", ",$zone");
         defineExtraction(registry);
         defineConstructors(registry);
-        registry.define(
-                "timezone(text,timestamptz):timestamp",
-                (String zone, Long instant) -> DateTimes.isInfinite(instant)
-                        ? instant
-                        : DateTimes.toLocal(instant, TimeZones.getNamedZone(zone)));
-        registry.define(
-                "timezone(text,timestamp):timestamptz",
-                (String zone, Long local) ->
-                        DateTimes.isInfinite(local) ? local : DateTimes.toInstant(local, TimeZones.getNamedZone(zone)));
-        registry.define(
-                "date_trunc(text,timestamptz,text):timestamptz",
-                (String unit, Long instant, String zone) ->
-                        TimeFields.truncateTimestamp(unit, instant, TimeZones.getNamedZone(zone)));
+        // The first versions, which ignore the session's own abbreviations, serve older stored definitions.
+        for (String hidden : List.of("", ",#2,$zone")) {
+            registry.defineVariadic(
+                    "timezone(text,timestamptz" + hidden + "):timestamp",
+                    arguments -> DateTimes.toLocal(arguments.getLong(1), getNamedZone(arguments, 0)));
+            registry.defineVariadic(
+                    "timezone(text,timestamp" + hidden + "):timestamptz",
+                    arguments -> DateTimes.toInstant(arguments.getLong(1), getNamedZone(arguments, 0)));
+            registry.defineVariadic(
+                    "date_trunc(text,timestamptz,text" + hidden + "):timestamptz",
+                    arguments -> TimeFields.truncateTimestamp(
+                            arguments.getText(0), arguments.getLong(1), getNamedZone(arguments, 2)));
+        }
         registry.define("date_trunc(text,interval):interval", TimeFields::truncateInterval);
         registry.define("isfinite(date):bool", (Long day) -> !DateTimes.isInfinite(day));
         registry.define("age(timestamptz,$now,$zone):interval", (Long instant, Long now, String zoneName) -> {
@@ -48,6 +51,14 @@ final class DateTimeFunctions {
                     DateTimes.toTimestamp(DateTimes.toDate(DateTimes.toLocal(now, zone)), 0),
                     DateTimes.toLocal(instant, zone));
         });
+    }
+
+    /** Returns the zone that the argument at {@code nameIndex} names for the timestamp at index 1. */
+    private static ZoneId getNamedZone(Arguments arguments, int nameIndex) {
+        long timestamp = arguments.getLong(1);
+        return DateTimes.isInfinite(timestamp)
+                ? ZoneOffset.UTC
+                : TimeZones.getNamedZone(arguments.getText(nameIndex), timestamp, arguments.getZone());
     }
 
     private static void defineIntervalArithmetic(FunctionRegistry registry) {
@@ -161,9 +172,11 @@ final class DateTimeFunctions {
         registry.defineVariadic(
                 "make_timestamptz(" + fields + ",$zone):timestamptz",
                 arguments -> DateTimes.toInstant(createTimestamp(arguments), arguments.getZone()));
-        registry.defineVariadic(
-                "make_timestamptz(" + fields + ",text):timestamptz",
-                arguments -> DateTimes.toInstant(createTimestamp(arguments), TimeZones.getZone(arguments.getText(6))));
+        for (String hidden : List.of("", ",#2,$zone")) {
+            registry.defineVariadic(
+                    "make_timestamptz(" + fields + ",text" + hidden + "):timestamptz",
+                    DateTimeFunctions::createZonedTimestamp);
+        }
         registry.defineWithOptional(
                 "make_interval(int4%s):interval",
                 List.of("int4", "int4", "int4", "int4", "int4", "float8"), arguments -> {
@@ -225,6 +238,21 @@ final class DateTimeFunctions {
 
     private static long createTimestamp(Arguments arguments) {
         return DateTimes.toTimestamp(createDate(arguments), createTime(arguments, 3));
+    }
+
+    /** A zone that starts with a sign counts east of Greenwich, as in a literal. */
+    private static long createZonedTimestamp(Arguments arguments) {
+        long local = createTimestamp(arguments);
+        String name = arguments.getText(6);
+        if (name.matches("[+-][\\d:]+")) {
+            return DateTimes.checkTimestamp(local
+                    + (Long) ValueFormats.parseText("1970-01-01 00:00" + name, SqlType.TIMESTAMPTZ, ZoneOffset.UTC));
+        }
+        if (name.matches("\\d.*")) {
+            throw ValueErrors.createInvalidArgument(
+                    "numeric time zone " + ValueErrors.quoteInput(name) + " must start with a sign");
+        }
+        return DateTimes.toInstant(local, TimeZones.getNamedZone(name, local, arguments.getZone()));
     }
 
     private static long createDate(Arguments arguments) {

@@ -76,7 +76,7 @@ public final class Functions {
     public Expression resolveSubscript(Expression container, Expression index) {
         SqlType type = container.type();
         if (type.equals(SqlType.JSONB)) {
-            return resolveOperator("->", container, index);
+            return resolveJsonSubscript(container, index);
         }
         if (TypeCategory.getCategory(type) != TypeCategory.ARRAY) {
             throw new SqlException(
@@ -89,11 +89,27 @@ public final class Functions {
                 List.of(container, castExpression(index, SqlType.INT4, CastContext.ASSIGNMENT), lowerBound));
     }
 
+    /** An integer and its text are the same subscript, as they are the same step of a path. */
+    private Expression resolveJsonSubscript(Expression container, Expression index) {
+        if (!CommonTypes.isImplicit(index.type(), SqlType.INT4)
+                && !CommonTypes.isImplicit(index.type(), SqlType.TEXT)) {
+            throw new SqlException(SqlState.DATATYPE_MISMATCH, "subscript type " + index.type() + " is not supported");
+        }
+        return resolveFunction(
+                "jsonb_extract_path", List.of(container, castExpression(index, SqlType.TEXT, CastContext.EXPLICIT)));
+    }
+
     /** {@code arguments} is empty for {@code count(*)}. */
     public ResolvedCall resolveAggregate(String name, List<Expression> arguments) {
         ResolvedCall call = resolveOverload(Aggregates.getSignatures(name), name, arguments);
+        // The length of a char(n) is what pads its values.
+        List<SqlType> types = call.types().stream()
+                .map(type -> type.kind() == TypeKind.BPCHAR && type.isArray()
+                        ? arguments.getFirst().type().toArrayType()
+                        : type.kind() == TypeKind.BPCHAR ? arguments.getFirst().type() : type)
+                .toList();
         return new ResolvedCall(
-                Aggregates.getFunctionName(call.function()), call.arguments(), call.types(), call.columnNames());
+                Aggregates.getFunctionName(call.function()), call.arguments(), types, call.columnNames());
     }
 
     public ResolvedCall resolveSetFunction(String name, List<Expression> arguments) {
@@ -184,7 +200,7 @@ public final class Functions {
         }
         String description =
                 "function " + name + types.stream().map(SqlType::toString).collect(Collectors.joining(", ", "(", ")"));
-        if (candidates.isEmpty() && UnsupportedFunctions.isKnown(name)) {
+        if (candidates.isEmpty() && UnsupportedFunctions.isKnown(name, types)) {
             throw SqlException.createUnsupported(description);
         }
         SqlError error = candidates.isEmpty()

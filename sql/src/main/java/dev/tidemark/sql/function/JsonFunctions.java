@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operators and functions on {@code jsonb} and {@code json}. */
 final class JsonFunctions {
-    /** A function on {@code json} shares the body of its {@code jsonb} counterpart, so its result has the canonical text too. */
+    /** {@link JsonTextFunctions} replaces those on {@code json} whose results have a layout. These versions serve older stored definitions. */
     private static final List<String> TYPES = List.of("jsonb", "json");
 
     private JsonFunctions() {}
@@ -69,6 +69,7 @@ final class JsonFunctions {
             defineConstructors(registry, type);
         }
         defineModifiers(registry);
+        JsonTextFunctions.defineAll(registry);
     }
 
     /** Defines the operator {@code name}, and the one with an additional {@code >} that returns text. */
@@ -173,21 +174,33 @@ final class JsonFunctions {
                         .toArray()));
     }
 
-    private static Json buildObject(Arguments arguments) {
+    static int countKeysAndValues(Arguments arguments) {
         int count = arguments.getCount() - 1;
         if (count % 2 != 0) {
             throw ValueErrors.createInvalidArgument("argument list must have even number of elements");
         }
+        return count;
+    }
+
+    private static Json buildObject(Arguments arguments) {
+        int count = countKeysAndValues(arguments);
         Map<String, Json> members = Json.createMembers(Map.of());
         for (int index = 0; index < count; index += 2) {
-            if (!(convertArgument(arguments, index) instanceof Json.Scalar scalar
-                    && JsonText.formatUnquoted(scalar) instanceof String key)) {
-                throw ValueErrors.createInvalidArgument(
-                        "argument " + (index + 1) + ": key must be a scalar that is not null");
-            }
-            members.put(key, convertArgument(arguments, index + 1));
+            members.put(convertKey(arguments, index), convertArgument(arguments, index + 1));
         }
         return new Json.Mapping(members);
+    }
+
+    static String convertKey(Arguments arguments, int index) {
+        TypeKind kind = arguments.getType(index).kind();
+        if (kind == TypeKind.JSON
+                || kind == TypeKind.JSONB
+                || !(convertArgument(arguments, index) instanceof Json.Scalar scalar
+                        && JsonText.formatUnquoted(scalar) instanceof String key)) {
+            throw ValueErrors.createInvalidArgument(
+                    "argument " + (index + 1) + ": key must be a scalar that is not null");
+        }
+        return key;
     }
 
     /** Returns {@code json} as a value of {@code type}, one of {@link #TYPES}. */
@@ -199,7 +212,7 @@ final class JsonFunctions {
         return convertValue(arguments.getNullable(index), arguments.getType(index), arguments.getZone());
     }
 
-    private static Json convertValue(@Nullable Object value, SqlType type, ZoneId zone) {
+    static Json convertValue(@Nullable Object value, SqlType type, ZoneId zone) {
         if (value == null) {
             return Json.NULL;
         }

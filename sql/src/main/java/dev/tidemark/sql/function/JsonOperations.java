@@ -22,9 +22,15 @@ final class JsonOperations {
     static @Nullable Json getChild(Json parent, String key) {
         return switch (parent) {
             case Json.Mapping mapping -> mapping.members().get(key);
-            case Json.Array array -> Ints.tryParse(key) instanceof Integer index ? getElement(array, index) : null;
+            case Json.Array array -> parseIndex(key) instanceof Integer index ? getElement(array, index) : null;
             case Json.Scalar _ -> null;
         };
+    }
+
+    /** Returns null unless {@code key} is an integer, which may have leading white space and a sign. */
+    static @Nullable Integer parseIndex(String key) {
+        String digits = key.stripLeading();
+        return Ints.tryParse(digits.startsWith("+") && !digits.startsWith("+-") ? digits.substring(1) : digits);
     }
 
     /** As in PostgreSQL, a scalar acts as an array of one element. */
@@ -99,8 +105,8 @@ final class JsonOperations {
     /** Replaces the value at {@code path}, or removes it if {@code replacement} is null. */
     static Json updatePath(Json root, Row path, @Nullable Json replacement, boolean createsMissing) {
         checkContainer(root);
-        boolean isEmptyArray = root.equals(new Json.Array(List.of()));
-        return path.getWidth() == 0 || (isEmptyArray && !createsMissing)
+        boolean isEmpty = root.equals(new Json.Array(List.of())) || root.equals(new Json.Mapping(Map.of()));
+        return path.getWidth() == 0 || (isEmpty && !createsMissing)
                 ? root
                 : updateChild(root, path, 0, replacement, createsMissing);
     }
@@ -111,7 +117,7 @@ final class JsonOperations {
             throw new SqlException(
                     SqlState.NULL_VALUE_NOT_ALLOWED, "path element at position " + (depth + 1) + " is null");
         }
-        Integer index = Ints.tryParse(key);
+        Integer index = parseIndex(key);
         if (parent instanceof Json.Array && index == null) {
             throw new SqlException(
                     SqlState.INVALID_TEXT_REPRESENTATION,

@@ -84,14 +84,17 @@ final class LikePatterns {
     static String translateSimilar(String similarPattern, String escape) {
         String pattern = replaceEscape(similarPattern, escape);
         StringBuilder result = new StringBuilder("^(?:");
-        boolean isInBracket = false;
         for (int index = 0; index < pattern.length(); index++) {
             char symbol = pattern.charAt(index);
             if (symbol == ESCAPE) {
-                result.append(ESCAPE).append(readEscaped(pattern, ++index));
-            } else if (isInBracket || symbol == '[') {
-                isInBracket = symbol != ']';
-                result.append(symbol);
+                // An escaped double quote separates the parts of the pattern, and a trailing escape is ignored.
+                if (++index < pattern.length()) {
+                    result.append(pattern.charAt(index) == '"' ? ")(?:" : "\\" + pattern.charAt(index));
+                }
+            } else if (symbol == '[') {
+                int end = RegexSyntax.findBracketEnd(pattern, index);
+                result.append(pattern, index, end);
+                index = end - 1;
             } else {
                 result.append(
                         switch (symbol) {

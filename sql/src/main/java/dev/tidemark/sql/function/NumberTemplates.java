@@ -15,32 +15,34 @@ import java.util.regex.Pattern;
 
 /** Implements {@code to_char} for numbers, with the patterns {@code FM}, {@code 9}, {@code 0} and the two separators. */
 final class NumberTemplates {
-    private static final Pattern TEMPLATE = Pattern.compile("(FM)?([90][90,]*+)(?:\\.([90]++))?");
+    private static final Pattern TEMPLATE = Pattern.compile("(FM|fm)?([90][90,]*+)(?:\\.([90]++))?");
 
     private NumberTemplates() {}
 
     static String formatNumber(BigDecimal value, String template) {
-        return formatRounded(value, template, RoundingMode.HALF_UP);
+        return formatRounded(value, template, RoundingMode.HALF_UP, Integer.MAX_VALUE);
     }
 
-    /** Rounds the exact binary value, as {@code printf} does. */
-    static String formatFloat(double value, String template) {
+    /** Rounds the exact binary value, as {@code printf} does, and omits the fractional digits past {@code significantDigitCount}. */
+    static String formatFloat(double value, String template, int significantDigitCount) {
         if (!Double.isFinite(value)) {
             throw SqlException.createUnsupported("to_char of NaN or infinity");
         }
-        return formatRounded(new BigDecimal(value), template, RoundingMode.HALF_EVEN);
+        BigDecimal exact = new BigDecimal(value);
+        int integerDigitCount = exact.setScale(0, RoundingMode.HALF_EVEN).precision();
+        return formatRounded(
+                exact, template, RoundingMode.HALF_EVEN, Math.max(0, significantDigitCount - integerDigitCount));
     }
 
-    private static String formatRounded(BigDecimal value, String template, RoundingMode mode) {
-        Matcher matcher =
-                TEMPLATE.matcher(Ascii.toUpperCase(template).replace('G', ',').replace('D', '.'));
+    private static String formatRounded(BigDecimal value, String template, RoundingMode mode, int maxScale) {
+        Matcher matcher = TEMPLATE.matcher(template.replaceAll("[Gg]", ",").replaceAll("[Dd]", "."));
         if (!matcher.matches()) {
             throw SqlException.createUnsupported(
                     "the number template " + ValueErrors.quoteInput(template) + " in to_char");
         }
         boolean isPadded = matcher.group(1) == null;
         String integerPattern = matcher.group(2);
-        String fractionPattern = Strings.nullToEmpty(matcher.group(3));
+        String fractionPattern = Ascii.truncate(Strings.nullToEmpty(matcher.group(3)), maxScale, "");
         BigDecimal rounded = Numerics.round(value, fractionPattern.length(), mode);
         List<String> parts = Splitter.on('.').splitToList(rounded.abs().toPlainString());
         boolean omitsZero = parts.getFirst().equals("0")
@@ -64,7 +66,11 @@ final class NumberTemplates {
             body = formatInteger(integerDigits, integerPattern) + "." + fraction;
         }
         int width = 1 + integerPattern.length() + (fractionPattern.isEmpty() ? 0 : 1 + fractionPattern.length());
-        return Strings.padStart((rounded.signum() < 0 ? "-" : "") + body, isPadded ? width : 0, ' ');
+        // A float that rounds to zero keeps its sign.
+        return Strings.padStart(
+                ((mode == RoundingMode.HALF_EVEN ? value : rounded).signum() < 0 ? "-" : "") + body,
+                isPadded ? width : 0,
+                ' ');
     }
 
     /** Fills {@code pattern} from the right, with zeros from its first {@code 0} on, and omits the unused positions. */

@@ -48,9 +48,10 @@ final class NumericFunctions {
         defineUnary(registry, "ln", NumericFunctions::computeNaturalLogarithm);
         defineUnary(registry, "log log10", value -> computeLogarithm(BigDecimal.TEN, value));
         registry.define("to_char(numeric,text):text", NumberTemplates::formatNumber);
-        registry.define(
-                "to_char(float8,text):text",
-                (Double value, String template) -> NumberTemplates.formatFloat(value, template));
+        Map.of("float4", 6, "float8", 15)
+                .forEach((type, digitCount) -> registry.define(
+                        "to_char(" + type + ",text):text",
+                        (Double value, String template) -> NumberTemplates.formatFloat(value, template, digitCount)));
         for (String type : List.of("int4", "int8")) {
             registry.define(
                     "to_char(" + type + ",text):text",

@@ -10,12 +10,14 @@ import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.OverloadResolver.Candidate;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,9 @@ public final class OperatorResolver {
                             .map(operand -> functions.castExpression(operand, SqlType.TEXT, CastContext.EXPLICIT))
                             .toList());
         }
+        if (candidates.isEmpty() && UnsupportedFunctions.isKnown(name, types)) {
+            throw SqlException.createUnsupported("operator " + name + " for the types " + types);
+        }
         if (candidates.size() != 1) {
             throw createError(name, types, !candidates.isEmpty());
         }
@@ -115,6 +120,9 @@ public final class OperatorResolver {
             if (!PatternFunctions.isMatchOperator(name)) {
                 throw SqlException.createUnsupported("ANY or ALL with operator " + name);
             }
+            if (left.type().kind() == TypeKind.BPCHAR) {
+                throw SqlException.createUnsupported("ANY or ALL with operator " + name + " on type character");
+            }
             return functions.resolveFunction("$" + (isAll ? "all" : "any") + name, List.of(left, array));
         }
         if (isAll) {
@@ -132,6 +140,20 @@ public final class OperatorResolver {
                 .map(Expression::type)
                 .distinct()
                 .toList();
+        Map<Boolean, List<Expression>> byColumnUse = elements.stream()
+                .collect(Collectors.partitioningBy(
+                        element -> !Expressions.collectColumns(element).isEmpty()));
+        List<Expression> rowDependent = byColumnUse.getOrDefault(true, List.of());
+        // An element that reads a row is compared by itself, which matters only if it would change the type of the
+        // others.
+        if (!rowDependent.isEmpty() && elements.size() > 1 && hasMixedTypes(types)) {
+            List<Expression> tests = new ArrayList<>();
+            if (rowDependent.size() < elements.size()) {
+                tests.add(resolveInList(left, byColumnUse.getOrDefault(false, List.of())));
+            }
+            rowDependent.forEach(element -> tests.add(resolveComparison(ComparisonOperator.EQUAL, left, element)));
+            return new Expression.Or(tests);
+        }
         SqlType common = CommonTypes.findCommonType(types);
         if (elements.size() == 1 || common == null || common.isArray()) {
             List<Expression> tests = elements.stream()
@@ -151,6 +173,16 @@ public final class OperatorResolver {
                 values.stream().allMatch(Expression.Constant.class::isInstance)
                         ? Expressions.foldConstants(array)
                         : array);
+    }
+
+    /** Returns whether {@code types} has several known types that are not all integers. */
+    private static boolean hasMixedTypes(List<SqlType> types) {
+        List<TypeKind> kinds = types.stream()
+                .map(SqlType::kind)
+                .filter(kind -> kind != TypeKind.UNKNOWN)
+                .distinct()
+                .toList();
+        return kinds.size() > 1 && !kinds.stream().allMatch(CastRules::isInteger);
     }
 
     private static SqlType getComparisonType(ComparisonOperator operator, SqlType left, SqlType right) {

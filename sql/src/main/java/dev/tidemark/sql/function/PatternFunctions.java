@@ -3,6 +3,7 @@ package dev.tidemark.sql.function;
 import com.google.re2j.Matcher;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueMeter;
 import java.nio.charset.StandardCharsets;
@@ -57,19 +58,27 @@ final class PatternFunctions {
                 "regexp_like(text,text%s):bool",
                 optionalText,
                 arguments -> RegularExpressions.createMatcher(
-                                arguments.getText(0), arguments.getText(1), arguments.getOrDefault(2, ""))
+                                arguments.getText(0),
+                                arguments.getText(1),
+                                RegularExpressions.checkNotGlobal(arguments.getOrDefault(2, "")))
                         .find());
         registry.defineWithOptional(
                 "regexp_match(text,text%s):_text",
                 optionalText,
-                arguments ->
-                        findMatches(arguments.getText(0), arguments.getText(1), arguments.getOrDefault(2, "")).stream()
-                                .findFirst()
-                                .orElse(null));
+                arguments -> findMatches(
+                                arguments.getText(0),
+                                arguments.getText(1),
+                                RegularExpressions.checkNotGlobal(arguments.getOrDefault(2, "")))
+                        .stream()
+                        .findFirst()
+                        .orElse(null));
         registry.defineWithOptional(
                 "regexp_split_to_array(text,text%s):_text",
                 optionalText,
-                arguments -> splitText(arguments.getText(0), arguments.getText(1), arguments.getOrDefault(2, "")));
+                arguments -> splitText(
+                        arguments.getText(0),
+                        arguments.getText(1),
+                        RegularExpressions.checkNotGlobal(arguments.getOrDefault(2, ""))));
         registry.defineWithOptional(
                 "regexp_replace(text,text,text%s):text",
                 optionalText,
@@ -92,6 +101,9 @@ final class PatternFunctions {
                         .findFirst()
                         .map(groups -> groups.get(0))
                         .orElse(null));
+        registry.defineVariadic("substring(text,text,text):text", _ -> {
+            throw SqlException.createUnsupported("substring with a SIMILAR TO pattern");
+        });
         registry.define("regexp_substr(text,text):text", (String text, String pattern) -> {
             Matcher matcher = RegularExpressions.createMatcher(text, pattern, "");
             return matcher.find() ? matcher.group() : null;
@@ -132,6 +144,7 @@ final class PatternFunctions {
         List<Row> matches = new ArrayList<>();
         long matchBytes = 0;
         while ((matches.isEmpty() || flags.contains("g")) && findNext(matcher, text)) {
+            RegularExpressions.checkGroups(matcher, pattern, flags);
             matches.add(Row.of(IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
                     .mapToObj(matcher::group)
                     .toArray()));
@@ -172,6 +185,9 @@ final class PatternFunctions {
         StringBuilder result = new StringBuilder();
         int start = 0;
         for (boolean continues = true; continues && findNext(matcher, text); continues = flags.contains("g")) {
+            if (replacement.indexOf('\\') >= 0) {
+                RegularExpressions.checkGroups(matcher, pattern, flags);
+            }
             appendReplacement(result.append(text, start, matcher.start()), replacement, matcher);
             start = matcher.end();
         }

@@ -59,9 +59,12 @@ public final class SetFunctions {
         defineOverload(
                 "pg_get_keywords():word text",
                 _ -> Texts.KEYWORDS.stream().sorted().map(Row::of));
-        defineOverload(
+        OVERLOADS.addOverload(
                 "string_to_table(text,text):text",
-                arguments -> expandArray(ArrayFunctions.splitText(getValue(arguments, 0), getValue(arguments, 1))));
+                arguments -> arguments.get(0) instanceof String text
+                        ? expandArray(ArrayFunctions.splitText(text, (String) arguments.get(1)))
+                                .iterator()
+                        : Collections.emptyIterator());
         defineOverload(
                 "regexp_split_to_table(text,text):text",
                 arguments ->

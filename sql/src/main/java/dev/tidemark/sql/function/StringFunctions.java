@@ -34,6 +34,8 @@ final class StringFunctions {
         registry.define(
                 "length char_length character_length(text):int4", (String text) -> (long) Texts.countCharacters(text));
         registry.define("octet_length(text):int4", (String text) -> (long) Utf8.encodedLength(text));
+        registry.defineVariadic("octet_length(bpchar):int4", arguments ->
+                (long) Utf8.encodedLength(Objects.requireNonNull(arguments.formatText(0))));
         registry.define("bit_length(text):int4", (String text) -> (long) Byte.SIZE * Utf8.encodedLength(text));
         registry.define("lower(text):text", StringFunctions::convertToLowerCase);
         registry.define(
@@ -107,8 +109,8 @@ final class StringFunctions {
         registry.defineNullable("format(text,$zone):text", StringFunctions::formatArguments);
         registry.defineNullable("format(text,any...,$zone):text", StringFunctions::formatArguments);
         registry.define("quote_ident(text):text", Texts::quoteIdentifier);
-        registry.defineVariadic("quote_literal(any,$zone):text", arguments -> quoteNullable(arguments.formatText(0)));
-        registry.defineNullable("quote_nullable(any,$zone):text", arguments -> quoteNullable(arguments.formatText(0)));
+        registry.defineVariadic("quote_literal(any,$zone):text", StringFunctions::quoteArgument);
+        registry.defineNullable("quote_nullable(any,$zone):text", StringFunctions::quoteArgument);
     }
 
     /** Maps each code point by itself, as the C.UTF-8 locale does. */
@@ -235,6 +237,13 @@ final class StringFunctions {
                         .toList());
     }
 
+    /** Quotes the cast to text, which spells out a boolean and does not pad a {@code char(n)}. */
+    private static String quoteArgument(Arguments arguments) {
+        Object value = arguments.getNullable(0);
+        return quoteNullable(
+                value instanceof Boolean || value instanceof String ? value.toString() : arguments.formatText(0));
+    }
+
     private static String quoteNullable(@Nullable String text) {
         return text == null ? "NULL" : Texts.quoteLiteral(text);
     }
@@ -269,6 +278,7 @@ final class StringFunctions {
         return switch (conversion) {
             case "s" -> Objects.requireNonNullElse(text, "");
             case "L" -> quoteNullable(text);
+            case "*", "-" -> throw SqlException.createUnsupported("a width argument or a repeated flag in format()");
             case "I" -> {
                 if (text == null) {
                     throw new SqlException(

@@ -5,22 +5,15 @@ import com.google.common.base.Strings;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.value.DateTimeFormats;
 import dev.tidemark.sql.value.DateTimes;
-import java.time.Instant;
+import dev.tidemark.sql.value.ZoneAbbreviations;
 import java.time.LocalDate;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.IsoFields;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@code to_char} for timestamps. */
 final class TimestampTemplates {
-    /** Quoted text, or a template pattern with its optional fill-mode prefix and ordinal suffix. Longer patterns come first. */
-    static final Pattern TOKEN = Pattern.compile(
-            "\"([^\"]*)\"?|(?i)(FM)?(HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\\.M\\.|Y,YYY|I?Y{1,4}|BC|AD|MONTH|MON|MM|DAY|DY|I?DDD|DD|I?D|IW|I|WW|W|CC|J|Q|RM|TZH|TZM|TZ|OF|FX|TM)(TH)?");
 
     private static final int LONGEST_NAME_LENGTH = "September".length();
 
@@ -45,15 +38,11 @@ final class TimestampTemplates {
             return null;
         }
         TimestampTemplates fields = new TimestampTemplates(timestamp, zone);
-        return TOKEN.matcher(template).replaceAll(token -> {
-            if (token.group(4) != null) {
-                throw SqlException.createUnsupported("the suffix TH in to_char");
-            }
-            return Matcher.quoteReplacement(
-                    token.group(1) != null
-                            ? token.group(1)
-                            : fields.formatField(token.group(3), token.group(2) == null));
-        });
+        return TemplateToken.parseTemplate(template).stream()
+                .map(token -> token.kind() == TemplateToken.Kind.FIELD
+                        ? fields.formatField(token.text(), !token.isFillMode())
+                        : token.text())
+                .collect(Collectors.joining());
     }
 
     private String formatField(String pattern, boolean isPadded) {
@@ -75,7 +64,11 @@ final class TimestampTemplates {
             case "BC", "AD" -> applyCase(date.getYear() > 0 ? "AD" : "BC", pattern);
             case "YYYY" -> formatNumber(year, 4, isPadded);
             case "YY" -> formatNumber(year % 100, 2, isPadded);
-            case "IYYY" -> formatNumber(date.get(IsoFields.WEEK_BASED_YEAR), 4, isPadded);
+            case "IYYY" ->
+                formatNumber(
+                        DateTimeFormats.getYearOfEra(LocalDate.ofYearDay(date.get(IsoFields.WEEK_BASED_YEAR), 1)),
+                        4,
+                        isPadded);
             case "MONTH", "MON" -> formatName(date.getMonth().name(), pattern, key.equals("MON"), isPadded);
             case "DAY", "DY" -> formatName(date.getDayOfWeek().name(), pattern, key.equals("DY"), isPadded);
             case "MM" -> formatNumber(date.getMonthValue(), 2, isPadded);
@@ -87,23 +80,16 @@ final class TimestampTemplates {
             case "WW" -> formatNumber(Math.ceilDiv(date.getDayOfYear(), 7), 2, isPadded);
             case "W" -> Integer.toString(Math.ceilDiv(date.getDayOfMonth(), 7));
             case "Q" -> Integer.toString(date.get(IsoFields.QUARTER_OF_YEAR));
-            case "OF" ->
-                DateTimeFormats.appendOffset(new StringBuilder(), offsetSeconds / 60 * 60, false)
+            case "OF" -> {
+                String offset = DateTimeFormats.appendOffset(new StringBuilder(), offsetSeconds / 60 * 60, false)
                         .toString();
+                yield isPadded ? offset : offset.replaceFirst("^(.)0", "$1");
+            }
             case "TZH" -> (offsetSeconds < 0 ? "-" : "+") + formatNumber(Math.abs(offsetSeconds) / 3600, 2, true);
             case "TZM" -> formatNumber(Math.abs(offsetSeconds) / 60 % 60, 2, true);
-            case "TZ" -> applyCase(getZoneAbbreviation(), pattern);
+            case "TZ" -> applyCase(zone == null ? "" : ZoneAbbreviations.getAbbreviation(zone, timestamp), pattern);
             default -> throw SqlException.createUnsupported("the pattern " + pattern + " in to_char");
         };
-    }
-
-    private String getZoneAbbreviation() {
-        if (zone == null || zone.equals(ZoneOffset.UTC)) {
-            return zone == null ? "" : "UTC";
-        }
-        return DateTimeFormatter.ofPattern("z", Locale.US)
-                .format(Instant.ofEpochSecond(Math.floorDiv(timestamp, DateTimes.MICROS_PER_SECOND))
-                        .atZone(zone));
     }
 
     private static String formatNumber(long value, int width, boolean isPadded) {

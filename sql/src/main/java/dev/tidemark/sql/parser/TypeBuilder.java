@@ -15,7 +15,7 @@ final class TypeBuilder {
 
     static SqlType buildType(TypeNameContext context) {
         if (context.intervalUnit() != null) {
-            throw SqlException.createUnsupported("an interval type with fields");
+            throw SqlException.createUnsupported("an interval type with a range of fields");
         }
         SqlType type = buildSimpleType(context.simpleType());
         return context.array == null ? type : type.toArrayType();

@@ -113,7 +113,10 @@ TABLESPACE VALID VALIDATE""".split(" "));
     /** Clauses that are recognized only in one kind of statement. Each pattern matches its start and then, after a line break, the context. */
     private static final List<Feature> CLAUSES = List.of(
             new Feature(
-                    "^ALTER TABLE.*\\n.*\\b(IDENTITY|INCREMENT|START|GENERATED|(RENAME|ALTER) @?CONSTRAINT|SET @?(UNLOGGED|WITHOUT))\\b",
+                    "^ALTER TABLE.*\\n.*\\b(IDENTITY|INCREMENT|START|GENERATED)\\b",
+                    "this change of an IDENTITY column"),
+            new Feature(
+                    "^ALTER TABLE.*\\n.*\\b((RENAME|ALTER) @?CONSTRAINT|SET @?(UNLOGGED|WITHOUT))\\b",
                     "this form of ALTER TABLE"),
             new Feature(
                     "^(ALTER|CREATE).*\\n.*(@NOT NULL \\w|@USING \\w|@WITHOUT|@ON COMMIT|@AS\\b|AS @EXECUTE|\\( @\\)|START @\\+|@RESTART|\\w @\\. \\w+ =|DEFAULT \\S+ @([<>=]|IS\\b))",
@@ -124,8 +127,8 @@ TABLESPACE VALID VALIDATE""".split(" "));
             new Feature("^(VACUUM|ANALY[SZ]E).*\\n.*\\w @\\(", "a column list in VACUUM or ANALYZE"),
             new Feature("^COPY.*\\n.*@(WHERE|USING)", "this clause of COPY"),
             new Feature(
-                    "\\n.*CONFLICT \\( (@\\(|\\w+ @[(\\w])|\\n.*, \\w+ @\\( \\w+ \\)",
-                    "an expression or operator class in this position"));
+                    "^(INSERT|WITH).*\\n.*(CONFLICT \\( (@\\(|\\w+ @[(\\w])|, \\w+ @\\( \\w+ \\))",
+                    "an expression or operator class as a conflict target"));
 
     private UnsupportedSyntax() {}
 

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.value;
 
 import com.google.common.base.Ascii;
+import com.google.common.math.LongMath;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -45,6 +46,11 @@ final class DateTimeParser {
             Pattern.compile("\\s*([+-])\\s*(?!\\d{3,}:)(\\d{1,2})(?::?(\\d\\d)(?::(\\d\\d))?)?(?![\\d:])");
     private static final Pattern ZONE_NAME = Pattern.compile("\\s*([a-z][\\w/+:-]*)");
 
+    /** Julian and ordinal days, dates with spaces or a one-digit year, a year after the time, relative days with a time, and minutes with a fraction. */
+    private static final Pattern UNSUPPORTED_FORM = Pattern.compile(
+            "(?:j\\d+|\\d{4}[-.]\\d{3}|\\d{4} +(?:\\d{1,2}|[a-z]{3,9}) +\\d{1,2}|\\d{1,2}/\\d{1,2}/\\d)(?: .*)?"
+                    + "|[a-z ,]+\\d{1,2} +\\d+:[\\d:.]+ +(?:[a-z]+ +)?\\d{4}|(?:today|tomorrow|yesterday) .*|allballs|.* dst|(?:.* )?\\d\\d?:\\d\\d\\.\\d+");
+
     private final String input;
     private final TypeKind kind;
     private final String text;
@@ -62,6 +68,9 @@ final class DateTimeParser {
             throw ValueErrors.createInvalidSyntax(kind, input);
         }
         DateTimeParser parser = new DateTimeParser(input, kind);
+        if (UNSUPPORTED_FORM.matcher(parser.text).matches()) {
+            throw SqlException.createUnsupported("the date or time format of " + ValueErrors.quoteInput(input));
+        }
         return kind == TypeKind.TIME ? parser.parseTimeOfDay() : parser.parseDateTime(zone);
     }
 
@@ -70,7 +79,7 @@ final class DateTimeParser {
             matchDate();
         }
         Matcher time = matchNext(TIME);
-        parseZone();
+        parseZone(null, ZoneOffset.UTC);
         if (time == null || position < text.length()) {
             throw ValueErrors.createInvalidSyntax(kind, input);
         }
@@ -94,7 +103,7 @@ final class DateTimeParser {
         Matcher era = matchNext(ERA);
         Matcher time = matchNext(TIME);
         era = era != null ? era : matchNext(ERA);
-        ZoneId zone = parseZone();
+        ZoneId zone = parseZone(date, defaultZone);
         era = era != null ? era : matchNext(ERA);
         if (date == null || position < text.length()) {
             throw ValueErrors.createInvalidSyntax(kind, input);
@@ -172,7 +181,7 @@ final class DateTimeParser {
         return micros;
     }
 
-    private @Nullable ZoneId parseZone() {
+    private @Nullable ZoneId parseZone(@Nullable Matcher date, ZoneId sessionZone) {
         Matcher offset = matchNext(OFFSET);
         if (offset != null) {
             int hours = parseGroup(offset, 2);
@@ -187,10 +196,17 @@ final class DateTimeParser {
                     (offset.group(1).equals("-") ? -1 : 1) * ((hours * 60 + minutes) * 60 + seconds));
         }
         Matcher name = matchNext(ZONE_NAME);
+        if (name == null) {
+            return null;
+        }
+        long approximateMicros =
+                date == null ? 0 : LongMath.saturatedMultiply(toEpochDay(date, false), Interval.MICROS_PER_DAY);
         try {
-            return name == null ? null : TimeZones.getNamedZone(name.group(1));
+            return TimeZones.getNamedZone(name.group(1), approximateMicros, sessionZone);
         } catch (SqlException e) {
-            throw text.contains("/") ? e : ValueErrors.createInvalidSyntax(kind, input);
+            throw text.contains("/") || e.getState() == SqlState.FEATURE_NOT_SUPPORTED
+                    ? e
+                    : ValueErrors.createInvalidSyntax(kind, input);
         }
     }
 

@@ -24,6 +24,10 @@ final class IntervalParser {
             "[\\s,@]*(?:(?<sign>[+-]?)(?:(?<clock>\\d+:\\d+(?::\\d+)?(?:\\.\\d*)?)|(?<years>\\d+)-(?<months>\\d+))|(?<amount>"
                     + NUMBER + ")\\s*(?!ago)(?<unit>[dhmsy](?=\\d)|[a-z]++(?![\\d.+-])|(?![a-z]))|(?<ago>ago$))");
     private static final Pattern ISO_TOKEN = Pattern.compile("(T?)(-?\\d+\\.?\\d*)([YMWDHS])");
+    /** The alternative ISO 8601 form, an empty time part, a detached sign before a clock, and a number that ends with its point. */
+    private static final Pattern UNSUPPORTED_FORM =
+            Pattern.compile("P\\d+-\\d.*|P.*T(\\d+:.*)?|.*[+-] +\\d+:\\d.*|(.* )?\\d+\\. .*");
+
     private static final int DAYS_PER_WEEK = 7;
 
     private final String input;
@@ -41,6 +45,9 @@ final class IntervalParser {
         String text = input.strip();
         if (text.isEmpty() || text.length() > MAX_INPUT_LENGTH) {
             throw parser.createInvalidSyntax();
+        }
+        if (UNSUPPORTED_FORM.matcher(text).matches()) {
+            throw SqlException.createUnsupported("the interval format of " + ValueErrors.quoteInput(input));
         }
         if (Ascii.toLowerCase(text).endsWith("infinity")) {
             throw Intervals.createInfinite();
@@ -123,7 +130,9 @@ final class IntervalParser {
         }
         addAmount(new BigDecimal(sign + parts.get(0)), TimeField.HOUR);
         addAmount(checkBelow(new BigDecimal(sign + parts.get(1)), 60), TimeField.MINUTE);
-        addAmount(checkBelow(new BigDecimal(sign + parts.get(2)), 61), TimeField.SECOND);
+        addAmount(
+                checkBelow(new BigDecimal(sign + parts.get(2)), 61).setScale(6, RoundingMode.HALF_EVEN),
+                TimeField.SECOND);
     }
 
     private static BigDecimal checkBelow(BigDecimal amount, int bound) {

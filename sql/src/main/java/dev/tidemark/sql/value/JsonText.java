@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses JSON, and prints it in the canonical form of {@code jsonb}. */
 public final class JsonText {
-    private static final JsonFactory FACTORY = JsonFactory.builder()
+    static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(Limits.MAX_NESTING_DEPTH)

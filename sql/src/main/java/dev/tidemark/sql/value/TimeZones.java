@@ -1,7 +1,6 @@
 package dev.tidemark.sql.value;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Splitter;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tidemark.core.SqlException;
@@ -20,11 +19,7 @@ public final class TimeZones {
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_ZONE_COUNT).build();
     private static final Map<String, String> REGIONS =
             ZoneId.getAvailableZoneIds().stream().collect(Collectors.toMap(Ascii::toUpperCase, name -> name));
-    private static final Map<String, String> ABBREVIATIONS = Splitter.on(' ')
-            .withKeyValueSeparator('=')
-            .split(
-                    "Z=+00 UT=+00 UTC=+00 GMT=+00 ZULU=+00 WET=+00 BST=+01 CET=+01 CEST=+02 EET=+02 EEST=+03 MSK=+03 JST=+09 KST=+09 HKT=+08 SGT=+08 "
-                            + "AWST=+08 ACST=+0930 AEST=+10 AEDT=+11 NZST=+12 NZDT=+13 AST=-04 ADT=-03 EST=-05 EDT=-04 CST=-06 CDT=-05 MST=-07 MDT=-06 PST=-08 PDT=-07 AKST=-09 AKDT=-08 HST=-10");
+
     /** A POSIX specification without daylight saving time, in which positive offsets lie west of Greenwich. */
     private static final Pattern POSIX_ZONE =
             Pattern.compile("(?:[A-Z]{3,}|<[^>]+>)?([+-]?)(\\d{1,2})(?::(\\d{1,2})(?::(\\d{1,2}))?)?");
@@ -48,19 +43,18 @@ public final class TimeZones {
             } else if (HOUR_COUNT.matcher(setting).matches()) {
                 zone = createOffset((int) (Double.parseDouble(setting) * SECONDS_PER_HOUR), setting);
             } else {
-                zone = getNamedZone(setting);
+                zone = getNamedZone(setting, 0, ZoneOffset.UTC);
             }
             CACHE.put(setting, zone);
         }
         return zone;
     }
 
-    /** Returns the zone that {@code AT TIME ZONE} or a timestamp literal names. */
-    public static ZoneId getNamedZone(String name) {
+    /** Returns the zone that {@code AT TIME ZONE} or a timestamp literal names for {@code timestamp}. */
+    public static ZoneId getNamedZone(String name, long timestamp, ZoneId sessionZone) {
         String key = Ascii.toUpperCase(name);
-        String offset = ABBREVIATIONS.get(key);
-        if (offset != null) {
-            return ZoneOffset.of(offset);
+        if (ZoneAbbreviations.findZone(key, timestamp, sessionZone) instanceof ZoneId zone) {
+            return zone;
         }
         String region = REGIONS.get(key);
         if (region != null) {
@@ -68,7 +62,9 @@ public final class TimeZones {
         }
         Matcher matcher = POSIX_ZONE.matcher(key);
         if (!matcher.matches()) {
-            throw createUnrecognized(name);
+            throw matcher.lookingAt() && key.matches(".*\\d[A-Z]{3,}.*")
+                    ? SqlException.createUnsupported("a POSIX time zone with daylight saving time")
+                    : createUnrecognized(name);
         }
         int seconds = 0;
         for (int group = 2; group <= matcher.groupCount(); group++) {

@@ -83,7 +83,7 @@ public final class ValueFormats {
             case NUMERIC -> Numerics.parseText(text);
             case TEXT, VARCHAR, UNKNOWN, VOID -> text;
             case BPCHAR -> Texts.stripTrailingSpaces(text);
-            case NAME -> Texts.sliceCharacters(text, 0, MAX_NAME_LENGTH);
+            case NAME -> Texts.truncateUtf8(text, MAX_NAME_LENGTH);
             case CHAR -> Texts.sliceCharacters(text, 0, 1);
             case UUID -> parseUuid(text);
             case DATE, TIMESTAMP, TIMESTAMPTZ -> {

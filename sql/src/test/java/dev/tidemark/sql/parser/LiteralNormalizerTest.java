@@ -3,6 +3,7 @@ package dev.tidemark.sql.parser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.syntax.ParsedStatement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +18,7 @@ class LiteralNormalizerTest {
                 .isEqualTo(new LiteralNormalizer.Normalized(
                         "UPDATE t SET a = a - 1.50, b = 'it''s' WHERE c IN (1_000, 3000000000)",
                         "UPDATE t SET a = a - $1 , b = $2 WHERE c IN ( $3 , $4 ) ",
-                        List.of(SqlType.NUMERIC, SqlType.UNKNOWN, SqlType.INT4, SqlType.INT8),
+                        List.of(SqlType.NUMERIC, ParsedStatement.STRING_LITERAL_TYPE, SqlType.INT4, SqlType.INT8),
                         List.of("1.50", "it's", "1000", "3000000000")));
     }
 

@@ -1,11 +1,13 @@
 package dev.tidemark.systemtests.sql;
 
 import com.google.common.io.Resources;
+import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,6 +22,7 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "index-paths.sql, false",
         "migrations.sql, false",
         "windows.sql, false",
+        "expressions.sql, false",
         "evaluation.sql, false"
     })
     void agreesWithPostgres(String scriptName, boolean usesSimpleQueries) throws IOException, SQLException {
@@ -40,5 +43,29 @@ class ScriptedStatementTest extends ThreeNodeFixture {
             }
         }
         differences.assertAll();
+    }
+
+    @Test
+    void validStatementsOutsideTheSubsetAreRefusedAsUnsupported() throws IOException, SQLException {
+        SoftAssertions softly = new SoftAssertions();
+        try (DatabasePair databases = new DatabasePair(cluster, true)) {
+            String setup = "CREATE TABLE t (id int PRIMARY KEY, a int, s text, j jsonb, r int[], d date, ts timestamp)";
+            Queries.executeAll(databases.getTidemark(), setup);
+            Queries.executeAll(databases.getPostgres(), setup);
+            databases.getPostgres().setAutoCommit(false);
+            for (String text :
+                    Resources.readLines(Resources.getResource(getClass(), "unsupported.sql"), StandardCharsets.UTF_8)) {
+                softly.assertThat(StatementOutcome.execute(databases.getPostgres(), text, false)
+                                .sqlState())
+                        .as("PostgreSQL: %s", text)
+                        .isNull();
+                databases.getPostgres().rollback();
+                softly.assertThat(StatementOutcome.execute(databases.getTidemark(), text, false)
+                                .sqlState())
+                        .as("%s", text)
+                        .isEqualTo("0A000");
+            }
+        }
+        softly.assertAll();
     }
 }
