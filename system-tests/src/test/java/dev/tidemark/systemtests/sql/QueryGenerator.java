@@ -17,7 +17,9 @@ final class QueryGenerator {
 
     private final SplittableRandom random;
     private final List<String> relationNames;
+    private final EvaluationGenerator evaluations = new EvaluationGenerator(this);
     private int nextAliasNumber;
+    private boolean mayBeVolatile = true;
 
     /** The expressions that are valid at one place in a query. */
     record Scope(List<String> integers, List<String> texts) {
@@ -53,6 +55,18 @@ final class QueryGenerator {
         return options.get(random.nextInt(options.size()));
     }
 
+    int chooseIndex(int count) {
+        return random.nextInt(count);
+    }
+
+    /** Returns a query without volatile functions, which a materialized view cannot have. */
+    String generateViewQuery() {
+        mayBeVolatile = false;
+        String query = generateQuery(Scope.EMPTY, choose(1, 1, 2));
+        mayBeVolatile = true;
+        return query;
+    }
+
     boolean isChosen(int percent) {
         return random.nextInt(100) < percent;
     }
@@ -70,7 +84,7 @@ final class QueryGenerator {
     }
 
     String generateQuery(Scope outer, int depth) {
-        int choice = depth <= 0 ? 0 : random.nextInt(14);
+        int choice = depth <= 0 ? 0 : random.nextInt(15);
         return switch (choice) {
             case 8, 9 ->
                 "(%s) %s (%s)"
@@ -102,6 +116,7 @@ final class QueryGenerator {
                         .formatted(generateSelectList(source.scope(), 0), source.text());
             }
             case 7 -> generateWindowSelect(outer, depth - 1);
+            case 14 -> generateNumberedSelect(outer, depth - 1);
             default -> generateSelect(outer, depth);
         };
     }
@@ -135,6 +150,21 @@ final class QueryGenerator {
                         generateWhere(own, outer, depth));
     }
 
+    /** Passes the columns of one relation through a window, whose order separates all rows that differ. */
+    private String generateNumberedSelect(Scope outer, int depth) {
+        String alias = createAlias();
+        Scope own = Scope.of(alias);
+        return "SELECT id, x, y, s::text FROM (SELECT *, %s OVER (PARTITION BY %s ORDER BY x DESC, id, y, s) AS n FROM %s %s%s) %s WHERE n %s"
+                .formatted(
+                        choose("row_number()", "lag(x)", "lead(id, 1, 1)", "first_value(y)", "last_value(y)"),
+                        chooseFrom(own.integers()),
+                        chooseFrom(relationNames),
+                        alias,
+                        generateWhere(own, outer, depth),
+                        createAlias(),
+                        choose("= 1", "<= 2", "> 1"));
+    }
+
     String generateTotalOrder() {
         return Stream.of(choose("1234", "2314", "4321", "3142").split(""))
                 .map(position -> position + choose("", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"))
@@ -151,7 +181,8 @@ final class QueryGenerator {
         List<String> keys = IntStream.range(0, random.nextInt(3))
                 .mapToObj(_ -> chooseFrom(source.scope().integers()))
                 .toList();
-        List<String> aggregates = Stream.generate(() -> generateAggregate(source.scope(), outer))
+        List<String> aggregates = Stream.generate(() ->
+                        isChosen(8) ? generateOuterAggregate(source.scope()) : generateAggregate(source.scope(), outer))
                 .limit(3)
                 .toList();
         Scope grouped = new Scope(
@@ -184,6 +215,17 @@ final class QueryGenerator {
                         + ")";
         return "(" + call + (isChosen(15) ? " FILTER (WHERE " + generateComparison(scope, scope) + ")" : "")
                 + ")::bigint";
+    }
+
+    /** Returns a subquery with an aggregate that belongs to the query of {@code scope}. */
+    private String generateOuterAggregate(Scope scope) {
+        return choose(
+                                "(SELECT sum(# + (SELECT 1)))",
+                                "(SELECT max((SELECT #)))",
+                                "(SELECT min(#))",
+                                "(SELECT count(*) FILTER (WHERE EXISTS (SELECT FROM keyed k WHERE k.x = #)))")
+                        .replace("#", chooseFrom(scope.integers()))
+                + "::bigint";
     }
 
     String generateWhere(Scope own, Scope outer, int depth) {
@@ -250,7 +292,24 @@ final class QueryGenerator {
                     .collect(Collectors.joining(", "));
             return new Source("(VALUES %s) %s (id, x, y, s)".formatted(rows, alias), Scope.of(alias));
         }
-        return new Source(chooseFrom(relationNames) + " " + alias, Scope.of(alias));
+        if (isChosen(8)) {
+            // The added columns have values that are equal but differ.
+            return new Source(
+                    "(SELECT *, round(x %% 2, y::int %% 3) AS amount, CASE WHEN y > 2 THEN interval '1 mon' ELSE '30 days' END AS span FROM %s %s) %s"
+                            .formatted(chooseFrom(relationNames), createAlias(), alias),
+                    Scope.of(alias)
+                            .plus(new Scope(
+                                    List.of(
+                                            "length(%s.amount::text)".formatted(alias),
+                                            "extract(month FROM %s.span)::int".formatted(alias)),
+                                    List.of())));
+        }
+        List<String> wholeRowIntegers = isChosen(8)
+                ? List.of(
+                        "(to_jsonb(%s) ->> 'x')::int".formatted(alias), "(to_jsonb(%s) IS NULL)::int".formatted(alias))
+                : List.of();
+        return new Source(
+                chooseFrom(relationNames) + " " + alias, Scope.of(alias).plus(new Scope(wholeRowIntegers, List.of())));
     }
 
     private Source generateDerivedTable(String prefix, Scope outer, int depth) {
@@ -332,7 +391,7 @@ final class QueryGenerator {
             return generateIntegerLiteral();
         }
         String column = chooseFrom(scope.integers());
-        return switch (random.nextInt(depth > 0 ? 22 : 18)) {
+        return switch (random.nextInt(depth > 0 ? 24 : 18)) {
             case 0 -> generateIntegerLiteral();
             case 1 -> "(" + column + choose(" + ", " - ") + generateInteger(scope, depth) + ")";
             case 2 -> "(" + column + " % 3)";
@@ -343,6 +402,7 @@ final class QueryGenerator {
                         .formatted(generatePredicate(scope, depth), column, generateIntegerLiteral());
             case 18, 19, 20 -> generateScalarSubquery(scope, depth - 1);
             case 21 -> generatePredicate(scope, depth) + "::int";
+            case 22, 23 -> evaluations.generateSubquery(scope, depth - 1, mayBeVolatile);
             default -> column;
         };
     }

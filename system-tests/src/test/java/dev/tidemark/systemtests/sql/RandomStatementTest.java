@@ -25,7 +25,8 @@ class RandomStatementTest extends ThreeNodeFixture {
     /** A statement that violates several constraints may report any of them. */
     private static final Set<String> CONSTRAINT_STATES = Set.of("21000", "23502", "23505", "23514");
 
-    private final List<String> relationNames = new ArrayList<>(WriteGenerator.TABLE_NAMES);
+    private final List<String> relationNames = new ArrayList<>();
+    private final List<String> differences = new ArrayList<>();
     private DatabasePair databases;
 
     static LongStream listSeeds() {
@@ -36,6 +37,9 @@ class RandomStatementTest extends ThreeNodeFixture {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void agreesWithPostgres(long seed) throws SQLException {
+        differences.clear();
+        relationNames.clear();
+        relationNames.addAll(WriteGenerator.TABLE_NAMES);
         QueryGenerator queries = new QueryGenerator(new SplittableRandom(seed), relationNames);
         WriteGenerator writes = new WriteGenerator(queries);
         try (DatabasePair pair = new DatabasePair(cluster, seed % 2 == 0)) {
@@ -51,17 +55,19 @@ class RandomStatementTest extends ThreeNodeFixture {
                 }
                 if (queries.isChosen(65)) {
                     compareQuery(queries);
-                } else {
-                    compareWrites(queries.isChosen(20) ? queries.choose(2, 3, 5) : 1, writes);
+                } else if (!compareWrites(queries.isChosen(20) ? queries.choose(2, 3, 5) : 1, writes)) {
+                    break;
                 }
             }
         }
+        assertThat(differences)
+                .withFailMessage(() -> String.join("\n", differences))
+                .isEmpty();
     }
 
     private void createView(QueryGenerator queries) {
         String name = "view_" + queries.createAlias();
-        String definition =
-                "VIEW " + name + " AS " + queries.generateQuery(QueryGenerator.Scope.EMPTY, queries.choose(1, 1, 2));
+        String definition = "VIEW " + name + " AS " + queries.generateViewQuery();
         if (StatementOutcome.execute(databases.getPostgres(), "CREATE " + definition, false)
                         .sqlState()
                 == null) {
@@ -83,7 +89,9 @@ class RandomStatementTest extends ThreeNodeFixture {
         }
     }
 
-    private void compareWrites(int statementCount, WriteGenerator writes) {
+    /** Returns false if there is a difference, which all later statements would repeat. */
+    private boolean compareWrites(int statementCount, WriteGenerator writes) {
+        int differenceCount = differences.size();
         StatementOutcome.execute(
                 databases.getTidemark(),
                 "SET tidemark.pipeline_mode = " + (statementCount > 1 ? "atomic" : "split"),
@@ -92,6 +100,7 @@ class RandomStatementTest extends ThreeNodeFixture {
                 Stream.generate(writes::generateWrite).limit(statementCount).collect(Collectors.joining("; "));
         compareStatement(text);
         relationNames.forEach(name -> compareStatement("TABLE " + name + " /* after: " + text + " */"));
+        return differences.size() == differenceCount;
     }
 
     private void compareStatement(String text) {
@@ -100,15 +109,15 @@ class RandomStatementTest extends ThreeNodeFixture {
 
     private void compareText(String text, boolean isOrdered) {
         StatementOutcome expected = StatementOutcome.execute(databases.getPostgres(), text, isOrdered);
-        if ("0A000".equals(expected.sqlState())) {
-            // PostgreSQL cannot plan some full joins.
+        if ("0A000".equals(expected.sqlState()) || "42803".equals(expected.sqlState())) {
+            // PostgreSQL cannot plan some full joins, and does not find a grouped expression in a subquery.
             return;
         }
         StatementOutcome actual = StatementOutcome.execute(databases.getTidemark(), text, isOrdered);
         boolean violateConstraints = Stream.of(expected, actual)
                 .allMatch(outcome -> CONSTRAINT_STATES.contains(String.valueOf(outcome.sqlState())));
         if (!actual.agreesWith(expected) && !violateConstraints) {
-            assertThat(actual).as(text).isEqualTo(expected);
+            differences.add("%s%nexpected %s%nbut was %s".formatted(text, expected, actual));
         }
     }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Generates random writes whose effects do not depend on the order in which rows are processed. */
+/** Generates random writes whose effects do not depend on an order that the statement leaves open. */
 final class WriteGenerator {
     static final List<String> TABLE_NAMES = List.of("keyed", "composite", "heap", "constrained");
 
@@ -35,6 +35,7 @@ final class WriteGenerator {
                 "values",
                 "values",
                 "select",
+                "upsert",
                 "update",
                 "update",
                 "update from",
@@ -50,6 +51,14 @@ final class WriteGenerator {
                                 target,
                                 queries.generateQuery(QueryGenerator.Scope.EMPTY, 2),
                                 queries.generateTotalOrder());
+            case "upsert" ->
+                "INSERT INTO %s SELECT * FROM (SELECT abs(id) %% 8 id, x %% 8 x, y %% 8 y, s FROM %s) q WHERE id + x IS NOT NULL AND y <> 6%s LIMIT %s%s"
+                        .formatted(
+                                target,
+                                queries.chooseFrom(TABLE_NAMES),
+                                queries.generateTotalOrder(),
+                                queries.choose(2, 3, 9),
+                                generateConflictClause(table, scope));
             case "update" ->
                 "UPDATE " + target + generateAssignments(table, scope, 1)
                         + queries.generateWhere(scope, QueryGenerator.Scope.EMPTY, 2);
@@ -85,6 +94,7 @@ final class WriteGenerator {
         return write
                 + (queries.isChosen(50)
                         ? " RETURNING " + alias + ".*, " + queries.generateInteger(scope, 0) + " AS extra"
+                                + queries.choose("", "", ", to_jsonb(old), to_jsonb(new)")
                         : "");
     }
 
@@ -120,10 +130,14 @@ final class WriteGenerator {
         String key =
                 table.equals("composite") ? "x, id" : table.equals("constrained") ? queries.choose("id", "x") : "id";
         QueryGenerator.Scope both = scope.plus(QueryGenerator.Scope.of("excluded"));
+        // PostgreSQL checks a changed key at once, but a later row that releases it would fail here too.
+        String keyAssignment = key.equals("x") && queries.isChosen(60)
+                ? ", x = " + queries.choose("NULL", "excluded.id", "excluded.y")
+                : "";
         return " ON CONFLICT (" + key + ") DO "
                 + (queries.isChosen(30)
                         ? "NOTHING"
-                        : "UPDATE" + generateAssignments(table, both, 0)
+                        : "UPDATE" + generateAssignments(table, both, 0) + keyAssignment
                                 + (queries.isChosen(30) ? " WHERE " + queries.generatePredicate(both, 0) : ""));
     }
 }
