@@ -20,9 +20,16 @@ final class EvaluationGenerator {
     String generateSubquery(Scope outer, int depth, boolean mayBeVolatile) {
         return "("
                 + switch (queries.choose(
-                        "order", "order", "order", "alignment", "full join", mayBeVolatile ? "volatile" : "order")) {
+                        "order",
+                        "order",
+                        "order",
+                        "alignment",
+                        "equal values",
+                        "full join",
+                        mayBeVolatile ? "volatile" : "order")) {
                     case "order" -> generateOrderTest(outer, depth);
                     case "alignment" -> generateAlignmentTest(outer, depth);
+                    case "equal values" -> generateEqualValuesTest(outer, depth);
                     case "full join" -> generateFullJoinTest(outer, depth, mayBeVolatile);
                     default -> generateVolatileTest(outer, depth);
                 }
@@ -119,6 +126,23 @@ final class EvaluationGenerator {
                         call.replace("#", queries.chooseFrom(source.scope().integers())),
                         source.text(),
                         queries.generateWhere(source.scope(), outer, depth));
+    }
+
+    /** A subquery must tell outer values apart that are equal but differ. */
+    private String generateEqualValuesTest(Scope outer, int depth) {
+        Source source = queries.generateFrom(outer, depth);
+        String value = queries.choose(
+                        "round(1, #::int % 3)",
+                        "CASE WHEN # > 2 THEN interval '1 mon' ELSE '30 days' END",
+                        "to_jsonb(round(1, #::int % 3))",
+                        "ARRAY[round(1, #::int % 3)]",
+                        "0::float8 * (# - 3)")
+                .replace("#", queries.chooseFrom(source.scope().integers()));
+        String test = queries.choose(
+                "(SELECT max(length(q.v::text) + k.id) FROM keyed k)",
+                "(SELECT k.id FROM keyed k WHERE k.id >= length(q.v::text) - 3 ORDER BY 1 LIMIT 1)");
+        return "SELECT sum(%s) %% 8 FROM (SELECT %s AS v FROM %s%s) q"
+                .formatted(test, value, source.text(), queries.generateWhere(source.scope(), outer, depth));
     }
 
     /** Each row of one input occurs once, whichever keys the other one has. */
