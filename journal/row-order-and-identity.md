@@ -26,8 +26,8 @@ No stored record changed: a plain view keeps its order as a top-k without a limi
 Costs: an unordered `array_agg` now carries the key of each row. A LIMIT over a set-returning function of a table sorts, so the top-k reads its driving scan
 in key order through the function. A LIMIT over constants stays unsorted, because `generate_series(1, 2000000000) LIMIT 2` must end early.
 
-`uuidv7()` is the exception: values that ascend need a rank and not a key. A rank by window would hold all rows in memory, so it keeps the
-counter, only for inputs that have an order, and copies of such a subtree over tables are refused.
+`uuidv7()` is the exception: values that ascend need a rank and not a key. It keeps the counter for inputs that have an order. I first refused copies
+of such a subtree, and one of 70 random seeds ran into that; they now get a rank by window, which holds the rows in memory.
 
 ## Wrong guesses
 

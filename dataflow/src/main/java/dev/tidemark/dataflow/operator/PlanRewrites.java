@@ -1,6 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.Catalog;
@@ -36,12 +35,8 @@ public final class PlanRewrites {
             return plan;
         }
         Plan mapped = Plans.mapInputs(plan, PlanRewrites::makeRepeatable);
-        if (!Plans.dependsOnArrivalOrder(mapped)) {
+        if (!(mapped instanceof Plan.TopK topK) || !Plans.dependsOnArrivalOrder(topK)) {
             return mapped;
-        }
-        if (!(mapped instanceof Plan.TopK topK)) {
-            throw SqlException.createUnsupported(
-                    "a full join of rows that uuidv7() numbers, or of a volatile view that an earlier release created,");
         }
         return new Plan.TopK(
                 topK.input(),

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
@@ -36,7 +35,7 @@ final class CommonTable {
             definition = FromBinder.applyAlias(
                     isShared
                             ? new FromBinder.Source(
-                                    Repeatability.breakAllTies(context.getPlanning(), source.relation()),
+                                    Repeatability.makeRepeatable(context.getPlanning(), source.relation()),
                                     source.fields())
                             : source,
                     new FromNode.Alias(node.name(), node.columnNames()));
@@ -49,10 +48,7 @@ final class CommonTable {
         if (++referenceCount == 1) {
             return source;
         }
-        if (Repeatability.hasUnrepeatableNumbers(source.relation())) {
-            throw SqlException.createUnsupported(
-                    "a second reference to a WITH query that applies uuidv7() to ordered rows of a table");
-        }
+
         // If the copies could differ, the statement is bound again.
         Projection copy = context.getPlanning()
                 .renumberColumns(new Projection(
@@ -68,13 +64,15 @@ final class CommonTable {
                         index -> source.fields().get(index).origin()));
     }
 
-    /** Returns whether the references could see different rows of a LIMIT. That is known only after all of them are bound. */
+    /** Returns whether the references could see different rows of a LIMIT, or different row numbers. That is known only after all of them are bound. */
     boolean hasDivergentReferences() {
         return referenceCount > 1
-                && Relations.containsNode(bindDefinition().relation(), Relation.TopK.class::isInstance);
+                && Relations.containsNode(
+                        bindDefinition().relation(),
+                        operator -> operator instanceof Relation.TopK || operator instanceof Relation.Ordinal);
     }
 
-    /** Prepares for binding the references again, this time with a total order for each LIMIT if there are several. */
+    /** Prepares for binding the references again, this time to a repeatable definition if there are several. */
     void restart() {
         isShared = referenceCount > 1;
         referenceCount = 0;

@@ -123,9 +123,11 @@ final class SubqueryBinder {
         }
         Expression comparison = binder.coerceArgument(
                 binder.compareRows(node.operator(), left, subquery.columns()), SqlType.BOOLEAN, "ANY or ALL");
-        if (isRightNullable || left.size() > 1) {
+        if (isRightNullable
+                || !(comparison instanceof Comparison)
+                || Repeatability.hasUnrepeatableNumbers(subquery.relation())) {
             // The two tests read separate copies, which must have the same rows.
-            subquery = new Projection(Repeatability.breakAllTies(planning, subquery.relation()), subquery.columns());
+            subquery = new Projection(Repeatability.makeRepeatable(planning, subquery.relation()), subquery.columns());
         }
         Expression hasUnknown =
                 bindHasUnknown(Relations.mapAll(left, context::refreshType), subquery, comparison, isRightNullable);
@@ -155,9 +157,7 @@ final class SubqueryBinder {
     private Expression addExistsOverCopy(Projection subquery, Expression predicate) {
         Projection filtered = new Projection(
                 Relations.createFilter(subquery.relation(), Expressions.splitConjuncts(predicate)), List.of());
-        if (Repeatability.hasUnrepeatableNumbers(subquery.relation())) {
-            throw SqlException.createUnsupported("IN, ANY or ALL over ordered rows of a table with uuidv7()");
-        }
+
         // Whether a LIMIT has any row does not depend on which rows it keeps.
         return deferred.addExists(
                 (predicate.equals(Expressions.TRUE) ? planning.renumberColumns(filtered) : planning.copy(filtered))

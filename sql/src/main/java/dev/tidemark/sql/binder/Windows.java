@@ -215,8 +215,8 @@ final class Windows {
                 .filter(column ->
                         neededIds.get(column.index()) && !keys.columns().contains(column))
                 .collect(Collectors.toCollection(ArrayList::new));
-        List<Expression> element = new ArrayList<>(
-                List.of(createRecord(expandedColumns), createRecord(Relations.getSortKeys(window.order()))));
+        List<Column> passedColumns = List.copyOf(expandedColumns);
+        List<List<Expression>> functionArguments = new ArrayList<>();
         Column partition = context.getPlanning().createColumn(SqlType.RECORD.toArrayType());
         List<Expression> arguments = new ArrayList<>(List.of(partition));
         List<Column> aggregateColumns = new ArrayList<>();
@@ -228,13 +228,19 @@ final class Windows {
                 aggregates.add(function.withInputOrder(rows.order()));
             } else {
                 expandedColumns.add(entry.getValue());
-                element.add(createRecord(function.arguments()));
+                functionArguments.add(function.arguments());
                 arguments.add(new Constant(function.function(), SqlType.TEXT));
             }
         }
         aggregateColumns.add(partition);
         aggregates.add(new AggregateCall(
-                        "array_agg", List.of(createRecord(element)), false, null, partition.type(), window.order())
+                        "array_agg",
+                        List.of(WindowFunctions.createElement(
+                                passedColumns, Relations.getSortKeys(window.order()), functionArguments)),
+                        false,
+                        null,
+                        partition.type(),
+                        window.order())
                 .withInputOrder(rows.order()));
         List<Column> keptColumns = Relations.concat(Relations.removeDuplicates(keys.columns()), aggregateColumns);
         Projection partitions = context.getPlanning()
@@ -251,9 +257,5 @@ final class Windows {
                 arguments,
                 false,
                 expandedColumns);
-    }
-
-    private static Expression createRecord(List<? extends Expression> fields) {
-        return new Expression.Tuple(List.copyOf(fields), SqlType.RECORD);
     }
 }

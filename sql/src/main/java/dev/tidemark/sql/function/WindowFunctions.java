@@ -1,7 +1,9 @@
 package dev.tidemark.sql.function;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Values;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.value.Floats;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,18 @@ public final class WindowFunctions {
             Arrays.fill(lastPeers, first, end, end - 1);
             Arrays.fill(groupNumbers, first, end, groupNumber);
         }
+    }
+
+    /** Returns the element of the array for one row. {@code arguments} has those of each function. */
+    public static Expression createElement(
+            List<? extends Expression> outputs, List<Expression> sortKeys, List<List<Expression>> arguments) {
+        return createRecord(Stream.concat(Stream.of(outputs, sortKeys), arguments.stream())
+                .map(WindowFunctions::createRecord)
+                .toList());
+    }
+
+    private static Expression createRecord(List<? extends Expression> fields) {
+        return new Expression.Tuple(List.copyOf(fields), SqlType.RECORD);
     }
 
     static Iterator<Row> expandPartition(Row arguments) {

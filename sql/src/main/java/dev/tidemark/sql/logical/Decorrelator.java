@@ -195,8 +195,11 @@ public final class Decorrelator {
                 .toList();
         Relation source = findDomainSource(left, ColumnSets.collectIds(correlated));
         if (Repeatability.hasUnrepeatableNumbers(source)) {
-            throw SqlException.createUnsupported(
-                    "this correlated subquery over rows that uuidv7() or an identity column numbers");
+            left = Repeatability.rankRows(context, left);
+            source = findDomainSource(left, ColumnSets.collectIds(correlated));
+        }
+        if (Repeatability.hasUnrepeatableNumbers(source)) {
+            throw SqlException.createUnsupported("this correlated subquery over the new values of an identity column");
         }
         // Equal values, such as '1 mon' and '30 days', may give different results.
         List<Expression> keys = EqualValues.appendRepresentations(correlated);

@@ -1,6 +1,9 @@
 package dev.tidemark.sql.logical;
 
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.function.WindowFunctions;
 import dev.tidemark.sql.plan.AggregateCall;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -15,8 +18,13 @@ public final class Repeatability {
         return Relations.appendOrder(order, Relations.createOrder(columns));
     }
 
+    /** Returns {@code relation} in a form that its copies agree with, unless it takes values from a sequence. */
+    public static Relation makeRepeatable(PlanningContext context, Relation relation) {
+        return rankRows(context, breakAllTies(context, relation));
+    }
+
     /** Gives every LIMIT in the tree a total order. */
-    public static Relation breakAllTies(PlanningContext context, Relation relation) {
+    static Relation breakAllTies(PlanningContext context, Relation relation) {
         return mapLimits(
                 orderLimits(context, relation),
                 topK -> withInput(
@@ -43,12 +51,39 @@ public final class Repeatability {
         return new Relation.TopK(input.relation(), topK.groupColumns(), input.order(), topK.limit(), topK.offset());
     }
 
-    /** Returns whether the tree takes values from a sequence, or numbers rows that arrive in no fixed order. */
+    /** Returns whether the tree takes values from a sequence, or counts rows that arrive in no fixed order. */
     public static boolean hasUnrepeatableNumbers(Relation relation) {
         return Relations.containsNode(
                 relation,
                 node -> node instanceof Relation.Ordinal ordinal
-                        && (ordinal.sequenceId() != null
-                                || Relations.containsNode(ordinal, Relation.Scan.class::isInstance)));
+                        && (ordinal.sequenceId() != null || RelationProperties.dependsOnTables(ordinal)));
+    }
+
+    /** Replaces each counter of rows that arrive in no fixed order by their rank, for which all of them must fit in memory. */
+    public static Relation rankRows(PlanningContext context, Relation relation) {
+        Relation mapped = Relations.mapInputs(relation, input -> rankRows(context, input));
+        if (!(mapped instanceof Relation.Ordinal ordinal)
+                || ordinal.sequenceId() != null
+                || !RelationProperties.dependsOnTables(ordinal)) {
+            return mapped;
+        }
+        List<Column> columns = Relations.getOutputs(ordinal.input());
+        RowOrders.Ordered rows = new RowOrders(context).deriveTotalOrder(ordinal.input());
+        Column array = context.createColumn(SqlType.RECORD.toArrayType());
+        AggregateCall collect = new AggregateCall(
+                "array_agg",
+                List.of(WindowFunctions.createElement(columns, List.of(), List.of())),
+                false,
+                null,
+                array.type(),
+                rows.order());
+        Projection partition = context.renumberColumns(new Projection(
+                new Relation.Aggregate(rows.relation(), List.of(), List.of(array), List.of(collect)), List.of(array)));
+        return new Relation.FlatMap(
+                partition.relation(),
+                WindowFunctions.FUNCTION,
+                List.copyOf(partition.columns()),
+                true,
+                Relations.concat(columns, List.of(ordinal.column())));
     }
 }

@@ -12,6 +12,7 @@ import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.RelationValidator;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.PlanValidator;
 import java.util.ArrayList;
@@ -65,6 +66,8 @@ public final class Optimizer {
             when !aggregate.keys().isEmpty() -> pushIntoGroups(aggregate, aggregate.keys(), predicates);
             case Relation.TopK topK -> pushIntoGroups(topK, topK.groupColumns(), predicates);
             case Relation.Union union -> pushIntoUnion(union, predicates);
+            // The operators evaluate each input of a full join twice.
+            case Relation.Join join -> pushIntoInputs(Repeatability.rankRows(context, join), predicates, _ -> false);
             default -> pushIntoInputs(relation, predicates, _ -> false);
         };
     }

@@ -56,7 +56,6 @@ class BinderTest {
             SELECT id FROM holds GROUP BY reason                        | 42803 column "holds.id" must appear in the GROUP BY clause
             SELECT (SELECT h.id) FROM holds h GROUP BY reason           | 42803 column "h.id" must appear in the GROUP BY clause
             SELECT set_config('a', 'b', false) FROM holds               | 0A000 set_config other than
-            WITH r AS (SELECT uuidv7() FROM holds ORDER BY id) SELECT * FROM r a, r | 0A000 a second reference
             UPDATE held SET id = 1                                      | 0A000 writing to a view
             """)
     void refusesWithAMessageThatNamesTheCause(String text, String expectedError) {

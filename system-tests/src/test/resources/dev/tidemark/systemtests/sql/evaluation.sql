@@ -36,6 +36,9 @@ SELECT count(DISTINCT random()), count(DISTINCT (SELECT random() WHERE hub >= 0)
 SELECT array_agg(id ORDER BY u) = array_agg(id ORDER BY mass, id) FROM (SELECT id, mass, uuidv7() u FROM parcels ORDER BY mass, id) q
 SELECT array_agg(n ORDER BY u) FROM (VALUES (1, uuidv7()), (2, uuidv7()), (3, uuidv7()), (4, uuidv7()), (5, uuidv7())) q(n, u)
 SELECT count(DISTINCT uuidv7()), bool_and(uuidv7() <> uuidv7()) FROM parcels
+WITH c AS (SELECT id, uuidv7() u FROM parcels ORDER BY mass, id) SELECT array_agg(a.id ORDER BY b.u) FROM c a JOIN c b USING (u)
+SELECT count(DISTINCT b.id) FROM (SELECT id, uuidv7()::text u FROM parcels ORDER BY mass) a FULL JOIN parcels b ON a.id = b.id AND right(a.u, 1) < '8'
+SELECT count(*) FROM (SELECT uuidv7()::text u FROM parcels ORDER BY mass) a WHERE u = (SELECT max(a.u || left(b.id::text, 0)) FROM bays b)
 CREATE TABLE terms (id int PRIMARY KEY, span interval, price numeric, ratio float8, body jsonb, prices numeric[])
 INSERT INTO terms VALUES (1, '1 mon', 2.0, 0, '[2.0]', '{2.0}'), (2, '30 days', 2.00, '-0', '[2.00]', '{2.00}'), (3, '720 hours', 2, NULL, NULL, NULL)
 SELECT id, (SELECT max(concat(span, price, ratio, body, prices, b.id)) FROM bays b) FROM terms
