@@ -57,6 +57,11 @@ class CatalogQueriesTest {
         ResultSet runQuery(DatabaseMetaData metadata) throws SQLException;
     }
 
+    /** What a client reads through one connection. */
+    private interface Observation {
+        List<String> readValues(Connection connection) throws SQLException;
+    }
+
     CatalogQueriesTest() throws Exception {
         runPsql(ClientPrograms.getLibpqUrl(cluster), SCHEMA);
         runPsql(ClientPrograms.toLibpqUrl(postgresUrl), SCHEMA);
@@ -143,11 +148,7 @@ class CatalogQueriesTest {
     @ParameterizedTest
     @MethodSource("listMetadataQueries")
     void jdbcMetadataIsTheSame(MetadataQuery query) throws SQLException {
-        try (Connection tidemark = cluster.connect();
-                Connection postgres = DriverManager.getConnection(postgresUrl)) {
-            assertThat(readRows(query.runQuery(tidemark.getMetaData())))
-                    .isEqualTo(readRows(query.runQuery(postgres.getMetaData())));
-        }
+        assertSameResult(connection -> readRows(query.runQuery(connection.getMetaData())));
     }
 
     @ParameterizedTest
@@ -164,10 +165,7 @@ class CatalogQueriesTest {
                 "INSERT INTO jobs DEFAULT VALUES RETURNING *"
             })
     void resultColumnsHaveTheSameOrigins(String sql) throws SQLException {
-        try (Connection tidemark = cluster.connect();
-                Connection postgres = DriverManager.getConnection(postgresUrl)) {
-            assertThat(describeOrigins(tidemark, sql)).isEqualTo(describeOrigins(postgres, sql));
-        }
+        assertSameResult(connection -> describeOrigins(connection, sql));
     }
 
     private static List<String> describeOrigins(Connection connection, String sql) throws SQLException {
@@ -213,10 +211,7 @@ class CatalogQueriesTest {
                 "SELECT 1 / 0"
             })
     void errorsNameTheSameObjects(String sql) throws SQLException {
-        try (Connection tidemark = cluster.connect();
-                Connection postgres = DriverManager.getConnection(postgresUrl)) {
-            assertThat(describeError(tidemark, sql)).isEqualTo(describeError(postgres, sql));
-        }
+        assertSameResult(connection -> describeError(connection, sql));
     }
 
     private static List<String> describeError(Connection connection, String sql) {
@@ -241,6 +236,13 @@ class CatalogQueriesTest {
                             .getMetaData()
                             .getColumnTypeName(1))
                     .isEqualTo("jsonb");
+        }
+    }
+
+    private void assertSameResult(Observation observation) throws SQLException {
+        try (Connection tidemark = cluster.connect();
+                Connection postgres = DriverManager.getConnection(postgresUrl)) {
+            assertThat(observation.readValues(tidemark)).isEqualTo(observation.readValues(postgres));
         }
     }
 
