@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.ViewProgress;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
@@ -44,6 +46,27 @@ class ViewStorageTest {
             database.upsertRow(INDEXED, Row.of(id, id, id % 4, id));
             database.upsertRow(UNINDEXED, Row.of(id, id, id % 4, id));
         }
+    }
+
+    @Test
+    void readOfSuspendedCopyEvaluatesTheDefinition() {
+        int id = views.createView(new Plan.Aggregate(JOIN, List.of(createColumn(2)), List.of(createCall("count"))));
+        views.maintainCopies(() -> true, false);
+        long copyId = views.getView(id)
+                .listFragments()
+                .getFirst()
+                .table()
+                .indexes()
+                .getFirst()
+                .id();
+        database.beginTransaction();
+        database.deleteRow(INDEXED, Row.of(0L));
+        database.upsertRow(
+                SystemTables.VIEW_PROGRESS.id(),
+                Row.of(copyId, ViewProgress.encodeSuspension(database.getTimestamp())));
+
+        assertThat(queryRows(views.getView(id).plan()))
+                .containsOnlyKeys(Row.of(0L, 249L), Row.of(1L, 250L), Row.of(2L, 250L), Row.of(3L, 250L));
     }
 
     @Test

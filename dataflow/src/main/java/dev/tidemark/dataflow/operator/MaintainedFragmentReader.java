@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -13,10 +14,13 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.dataflow.source.ViewProgress;
 import dev.tidemark.sql.view.ViewFragment;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,10 @@ final class MaintainedFragmentReader {
     private static final long MAX_WAIT_MICROS = 30_000_000;
 
     private static final int BUDGET_GROWTH_FACTOR = 8;
+
+    /** Buffered rows may take the memory of a statement divided by this. More are left to the maintainer, or streamed. */
+    private static final int BUFFER_MEMORY_DIVISOR = 4;
+
     private static final long ABSENT = -1;
     private static final long FAILED = -2;
 
@@ -127,13 +135,15 @@ final class MaintainedFragmentReader {
         return null;
     }
 
-    /** Returns the progress timestamp, {@link #ABSENT} before the copy is built, or {@link #FAILED} if it holds errors. */
+    /** Returns the progress timestamp, {@link #ABSENT} before the copy is built, or {@link #FAILED} if it holds errors or is suspended. */
     private long readProgress(Execution execution, long readTimestamp) {
         UpdateCursor storedErrors = openStoredErrors(execution, readTimestamp);
-        long progress = ViewProgress.readProgress(
-                        execution.getSource(), copies.getCopy().id(), readTimestamp)
-                .orElse(ABSENT);
-        return hasErrors(storedErrors) ? FAILED : progress;
+        OptionalLong progress = ViewProgress.readProgress(
+                execution.getSource(), copies.getCopy().id(), readTimestamp);
+        return hasErrors(storedErrors)
+                        || ViewProgress.decodeSuspension(progress).isPresent()
+                ? FAILED
+                : progress.orElse(ABSENT);
     }
 
     /** A maintainer counts all errors in the row whose keys are all NULL. */
@@ -156,11 +166,36 @@ final class MaintainedFragmentReader {
     private @Nullable UpdateCursor tryDefinition(Execution execution, long timestamp) {
         long rowBudget = BUDGET_GROWTH_FACTOR * execution.getLimits().maxViewLagRowCount();
         try (Execution metered = execution.createChild(false, new MeteredSource(execution.getSource(), rowBudget))) {
-            return UpdateCursor.of(
-                    metered.consolidateUpdates(rows.start(metered).loadRows(null, timestamp)));
+            List<Update> buffered = bufferUpdates(rows.start(metered).loadRows(null, timestamp), metered);
+            return retainRows(
+                    Cursors.fromIterator(buffered.iterator()), Lists.transform(buffered, Update::row), execution);
         } catch (MeteredSource.BudgetExceededException _) {
             return null;
         }
+    }
+
+    /** Returns the net effect of {@code updates}, or throws {@link MeteredSource.BudgetExceededException} if they are large. */
+    private static List<Update> bufferUpdates(UpdateCursor updates, Execution execution) {
+        AtomicLong remainingBytes = new AtomicLong(execution.getLimits().maxStatementBytes() / BUFFER_MEMORY_DIVISOR);
+        return execution.consolidateUpdates(execution.mapUpdates(updates, (update, output) -> {
+            if (remainingBytes.addAndGet(-Execution.estimateBytes(update.row())) < 0) {
+                throw new MeteredSource.BudgetExceededException();
+            }
+            output.add(update);
+        }));
+    }
+
+    /** Counts {@code bufferedRows} in the memory of {@code execution} until the result is closed. */
+    private static UpdateCursor retainRows(UpdateCursor cursor, Collection<Row> bufferedRows, Execution execution) {
+        Execution memory = execution.createChild(false);
+        long byteCount =
+                bufferedRows.stream().mapToLong(Execution::estimateBytes).sum();
+        return Cursors.withCloseAction(
+                Cursors.defer(cursor, () -> {
+                    memory.reserveBytes(byteCount);
+                    return cursor;
+                }),
+                memory::close);
     }
 
     private UpdateCursor openStoredRows(Execution execution, @Nullable List<Row> keys, long readTimestamp) {
@@ -191,7 +226,9 @@ final class MaintainedFragmentReader {
                 stored.close();
             }
         }
-        return corrections == null ? null : mergeCorrections(stored, corrections, execution);
+        return corrections == null
+                ? null
+                : retainRows(mergeCorrections(stored, corrections, execution), corrections.values(), execution);
     }
 
     private @Nullable Map<Bytes, Row> computeCorrections(
@@ -200,8 +237,8 @@ final class MaintainedFragmentReader {
         try (Execution metered = execution.createChild(true, new MeteredSource(execution.getSource(), rowBudget))) {
             Operator operator = resumeDefinition(metered);
             long sign = Long.signum(timestamp - progress);
-            for (Update update : metered.consolidateUpdates(
-                    operator.advance(Math.min(progress, timestamp), Math.max(progress, timestamp)))) {
+            for (Update update : bufferUpdates(
+                    operator.advance(Math.min(progress, timestamp), Math.max(progress, timestamp)), metered)) {
                 if (ErrorRows.isError(update.row(), fragment.getAdditiveWidth())) {
                     return null;
                 }

@@ -1,11 +1,14 @@
 package dev.tidemark.dataflow.source;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Booleans;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Accumulation;
 import java.util.ArrayList;
@@ -37,6 +40,10 @@ public final class Accumulator {
     private final Evaluator[] keys;
     private final Evaluator[] extremes;
     private final Evaluator[] sums;
+
+    /** For the keys and then the extremes, whether they are more than a column. */
+    private final boolean[] isComputed;
+
     private final @Nullable Object[] extremeValues;
     private final Object[] keyValues;
     private final @Nullable Object[] sumValues;
@@ -50,6 +57,7 @@ public final class Accumulator {
     private @Nullable SqlError rowError;
     private long valueBytes;
     private long remainingRowBytes;
+    private boolean isRowOversized;
 
     public Accumulator(Accumulation accumulation) {
         this(accumulation, RowSizeLimit.QUERY);
@@ -68,6 +76,7 @@ public final class Accumulator {
         keys = ExpressionCompiler.compileAll(accumulation.keys().subList(0, groupWidth));
         extremes = ExpressionCompiler.compileAll(accumulation.keys().subList(groupWidth, keyWidth));
         extremeValues = new Object[extremes.length];
+        isComputed = Booleans.toArray(Lists.transform(accumulation.keys(), key -> Expressions.findColumn(key) < 0));
         sums = ExpressionCompiler.compileAll(accumulation.sums());
         keyValues = new Object[keys.length];
         currentKey = Arrays.asList(keyValues);
@@ -114,8 +123,9 @@ public final class Accumulator {
             return;
         }
         remainingRowBytes = limit.getMaxBytes();
-        evaluateKeys(keys, row, keyValues);
-        evaluateKeys(extremes, row, extremeValues);
+        isRowOversized = false;
+        evaluateKeys(keys, 0, row, keyValues);
+        evaluateKeys(extremes, keys.length, row, extremeValues);
         evaluateAll(sums, row, sumValues);
         AccumulatedGroup group = getGroup();
         if (rowError != null) {
@@ -171,14 +181,17 @@ public final class Accumulator {
         return group;
     }
 
-    private void evaluateKeys(Evaluator[] evaluators, Row row, @Nullable Object[] results) {
+    /** Once the row is oversized, it computes no further key, each of which could be as large. */
+    private void evaluateKeys(Evaluator[] evaluators, int firstKeyIndex, Row row, @Nullable Object[] results) {
         for (int index = 0; index < evaluators.length; index++) {
-            Object value = evaluate(evaluators[index], row);
+            Object value =
+                    isRowOversized && isComputed[firstKeyIndex + index] ? null : evaluate(evaluators[index], row);
             long byteCount = RowSizeLimit.measureValue(value);
             if (byteCount <= remainingRowBytes) {
                 remainingRowBytes -= byteCount;
                 results[index] = value;
             } else {
+                isRowOversized = true;
                 rowError = rowError == null ? limit.createError() : rowError;
                 results[index] = null;
             }

@@ -19,7 +19,7 @@ public enum RowSizeLimit {
     /** Room for the longest computed value. */
     QUERY((long) Limits.MAX_MESSAGE_BYTES + Limits.MAX_ROW_BYTES, "the grouped and aggregated values of a row");
 
-    /** A shorter text is measured in characters, which needs no pass over it. */
+    /** A shorter text, and one that no view can hold, is measured in characters, which needs no pass over it. */
     private static final int MIN_ENCODED_TEXT_LENGTH = 1024;
 
     private static final char MAX_ONE_BYTE_CHARACTER = 0x7F;
@@ -63,7 +63,7 @@ public enum RowSizeLimit {
 
     private static long measureText(String text) {
         long byteCount = text.length();
-        if (byteCount >= MIN_ENCODED_TEXT_LENGTH) {
+        if (byteCount >= MIN_ENCODED_TEXT_LENGTH && byteCount <= VIEW.maxBytes) {
             for (int index = 0; index < text.length(); index++) {
                 char next = text.charAt(index);
                 if (next > MAX_ONE_BYTE_CHARACTER) {

@@ -13,6 +13,16 @@ import java.util.Set;
 public final class ViewProgress {
     private ViewProgress() {}
 
+    /** Returns the progress of a copy whose maintenance was suspended at {@code timestamp}. Its rows must not be read. */
+    public static long encodeSuspension(long timestamp) {
+        return -timestamp;
+    }
+
+    /** Returns when the maintenance of a copy with {@code progress} was suspended, if it is. */
+    public static OptionalLong decodeSuspension(OptionalLong progress) {
+        return progress.orElse(0) < 0 ? OptionalLong.of(-progress.getAsLong()) : OptionalLong.empty();
+    }
+
     /** Returns the timestamp of the inputs that the table {@code tableId} reflects at {@code timestamp}, if it was built by then. */
     public static OptionalLong readProgress(DataSource source, int tableId, long timestamp) {
         TableDefinition table = SystemTables.VIEW_PROGRESS;

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.view;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
@@ -22,6 +23,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,9 @@ final class CopyMaintainer implements AutoCloseable {
 
     /** Progress advances this often without changes, so that readers scan little history and the cluster can discard it. */
     private static final long MAX_IDLE_LAG_MICROS = 2_000_000;
+
+    /** A suspended copy is built again after this long, in case its inputs were corrected. */
+    private static final long SUSPENSION_MICROS = TimeUnit.MINUTES.toMicros(10);
 
     private final Coordinator coordinator;
     private final Cancellation cancellation;
@@ -85,12 +90,32 @@ final class CopyMaintainer implements AutoCloseable {
         ClusterSource source =
                 coordinator.openSource(cancellation).withCatalog(catalog).withMemory(limits.memory());
         OptionalLong progress = ViewProgress.readProgress(source, copy.id(), timestamp);
-        if (progress.isEmpty() || needsRebuild) {
-            holdHistory(timestamp);
-            rebuildCopy(source, catalog, progress, timestamp);
+        OptionalLong suspension = ViewProgress.decodeSuspension(progress);
+        if (suspension.isPresent() && timestamp - suspension.getAsLong() < SUSPENSION_MICROS) {
+            releaseHistory();
             return;
         }
-        holdHistory(progress.getAsLong());
+        boolean isRebuild = progress.isEmpty() || suspension.isPresent() || needsRebuild;
+        try {
+            holdHistory(isRebuild ? timestamp : progress.getAsLong());
+            if (isRebuild) {
+                rebuildCopy(source, catalog, progress, timestamp);
+            } else {
+                catchUp(source, catalog, progress, timestamp);
+            }
+        } catch (SqlException e) {
+            if (e.getState() != SqlState.PROGRAM_LIMIT_EXCEEDED && e.getState() != SqlState.OUT_OF_MEMORY) {
+                throw e;
+            }
+            LOG.warn(
+                    "Suspending the materialized view storage {}, so reads evaluate its definition: {}",
+                    copy.name(),
+                    e.getMessage());
+            writer.compareAndSet(copy.id(), progress, ViewProgress.encodeSuspension(timestamp));
+        }
+    }
+
+    private void catchUp(ClusterSource source, Catalog catalog, OptionalLong progress, long timestamp) {
         try {
             long rowBudget = catchUpPolicy.takeRebuildBudget(timestamp - progress.getAsLong());
             if (rowBudget == 0) {
@@ -114,8 +139,10 @@ final class CopyMaintainer implements AutoCloseable {
 
     private void applyChanges(ClusterSource source, Catalog catalog, long progress, long latestTimestamp) {
         long stepEnd = catchUpPolicy.chooseStepEnd(progress, latestTimestamp);
+        WideningGuard guard = new WideningGuard(source);
         commitRows(
-                compileChanges(catalog).computeChanges(createEnvironment(source), progress, stepEnd),
+                compileChanges(catalog).computeChanges(createEnvironment(guard), progress, stepEnd),
+                guard,
                 OptionalLong.of(progress),
                 stepEnd);
         catchUpPolicy.recordStep(stepEnd - progress, source.getChangeCount());
@@ -123,7 +150,12 @@ final class CopyMaintainer implements AutoCloseable {
 
     private void rebuildCopy(DataSource source, Catalog catalog, OptionalLong progress, long timestamp) {
         rebuildCount.increment();
-        commitRows(compileChanges(catalog).computeRebuild(createEnvironment(source), timestamp), progress, timestamp);
+        WideningGuard guard = new WideningGuard(source);
+        commitRows(
+                compileChanges(catalog).computeRebuild(createEnvironment(guard), timestamp),
+                guard,
+                progress,
+                timestamp);
         needsRebuild = false;
         catchUpPolicy = new CatchUpPolicy();
     }
@@ -132,7 +164,7 @@ final class CopyMaintainer implements AutoCloseable {
         return QueryEnvironments.create(source, StatementContext.EMPTY, cancellation, limits);
     }
 
-    private void commitRows(UpdateCursor additiveRows, OptionalLong progress, long timestamp) {
+    private void commitRows(UpdateCursor additiveRows, WideningGuard guard, OptionalLong progress, long timestamp) {
         try (additiveRows) {
             List<Update> firstBatch = additiveRows.next();
             if (firstBatch != null) {
@@ -140,6 +172,7 @@ final class CopyMaintainer implements AutoCloseable {
                         Cursors.concatenate(List.of(UpdateCursor.of(firstBatch), additiveRows)),
                         cancellation,
                         (update, output) -> {
+                            guard.countWrittenRow(update.row());
                             rowCount.increment();
                             output.add(update);
                         });
@@ -170,11 +203,16 @@ final class CopyMaintainer implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
+    private void releaseHistory() {
         HistoryHold current = hold;
         if (current != null) {
+            hold = null;
             current.close();
         }
+    }
+
+    @Override
+    public void close() {
+        releaseHistory();
     }
 }

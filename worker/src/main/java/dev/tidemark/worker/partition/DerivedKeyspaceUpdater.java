@@ -5,10 +5,10 @@ import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.table.DeltaBatch;
+import dev.tidemark.worker.table.DerivationBudget;
 import dev.tidemark.worker.table.DerivedKeyspace;
 import dev.tidemark.worker.table.DerivedKeyspaceBuilder;
 import dev.tidemark.worker.table.StoredTable;
-import dev.tidemark.worker.table.WorkBudget;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
@@ -45,7 +45,7 @@ final class DerivedKeyspaceUpdater {
             // One keyspace may take only half of what is left, so that it is deferred before the others are.
             long maxBytes = (tasks.pools().getMemtableLimitBytes() - entryBytes) / 2;
             long byteCount = derived.tryApplyChanges(
-                    table.padChanges(changes), timestamp, new WorkBudget(maxBytes, MAX_APPLY_NANOS));
+                    table.padChanges(changes), timestamp, new DerivationBudget(maxBytes, MAX_APPLY_NANOS));
             if (byteCount == DerivedKeyspace.BUDGET_EXCEEDED) {
                 deferChanges(table, derived, timestamp);
             } else {

@@ -3,11 +3,10 @@ package dev.tidemark.worker.partition;
 import com.google.common.base.Verify;
 import com.google.common.collect.Maps;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.plan.Accumulation;
-import dev.tidemark.sql.view.LinearPlan;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import dev.tidemark.worker.table.DerivedKeys;
+import dev.tidemark.worker.table.LocalAggregate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -37,11 +36,14 @@ final class ManifestUpgrade {
             for (TableDefinition.Index index : table.indexes()) {
                 keyspaces.computeIfPresent(index.id(), (_, entry) -> hasLongKey(entry, directory) ? null : entry);
             }
+            // A retraction must repeat the result of its insertion, but functions have gained limits and corrections.
             for (TableDefinition.LocalAccumulation local : table.accumulations()) {
                 keyspaces.computeIfPresent(
                         local.id(),
                         (_, entry) ->
-                                callsFunctions(local.accumulation()) || hasLongKey(entry, directory) ? null : entry);
+                                LocalAggregate.callsFunctions(local.accumulation()) || hasLongKey(entry, directory)
+                                        ? null
+                                        : entry);
             }
         }
         List<Manifest.StageEntry> stages = manifest.stages().stream()
@@ -65,11 +67,6 @@ final class ManifestUpgrade {
                 .flatMap(layer -> layer.runIds().stream())
                 .anyMatch(runId -> Run.containsLongerKey(
                         RunDirectory.getFile(directory, runId), DerivedKeys.MAX_COLUMN_BYTES - 1));
-    }
-
-    /** A retraction must repeat the result of its insertion, but functions have gained limits and corrections. */
-    private static boolean callsFunctions(Accumulation accumulation) {
-        return accumulation.listExpressions().stream().anyMatch(LinearPlan::canFail);
     }
 
     private static Manifest.StageEntry removeDerivedRuns(Manifest.StageEntry stage) {

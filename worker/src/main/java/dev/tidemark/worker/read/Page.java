@@ -51,6 +51,10 @@ final class Page {
         return request;
     }
 
+    boolean mayHaveCostlyRows() {
+        return mayHaveCostlyRows;
+    }
+
     /** Allows {@code durationNanos} of further work. */
     void startTimeSlice(long durationNanos) {
         deadlineNanos = System.nanoTime() + durationNanos;

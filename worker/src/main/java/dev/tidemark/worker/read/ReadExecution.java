@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayDeque;
@@ -19,6 +20,9 @@ final class ReadExecution {
     private static final long EVALUATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** Sorting this many keys of a memtable takes about as long as an inline slice. */
     private static final int MAX_INLINE_SORTED_KEY_COUNT = 1024;
+
+    /** About a millisecond. */
+    private static final int MAX_INLINE_STEP_COUNT = 100_000;
 
     private final ReplicaLookup replicas;
     private final WorkerProtocol.ReadRequest request;
@@ -36,10 +40,16 @@ final class ReadExecution {
         this.unfinished = new ArrayDeque<>(request.partitions());
     }
 
-    /** Like {@link #runTimeSlice}, but stops before a partition whose scan would begin with a long sort. */
+    /**
+     * Like {@link #runTimeSlice}, but stops before a partition whose scan would begin with a long sort.
+     *
+     * @throws WorkBudget.ExhaustedException before a function computes a large value. This execution is then unusable.
+     */
     boolean runInlineSlice(long durationNanos) {
         isInline = true;
-        boolean isComplete = runTimeSlice(durationNanos);
+        boolean isComplete = page.mayHaveCostlyRows()
+                ? new WorkBudget(MAX_INLINE_STEP_COUNT).run(() -> runTimeSlice(durationNanos))
+                : runTimeSlice(durationNanos);
         isInline = false;
         needsLongSort = false;
         return isComplete;

@@ -4,6 +4,7 @@ import com.google.common.base.VerifyException;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.transport.ResponseBudget;
@@ -154,12 +155,17 @@ public final class ReadService implements AutoCloseable {
                 ? equal.keys().size()
                 : 0;
         boolean startsInline = isFirstPage && keyCount <= MAX_INLINE_KEY_COUNT && !pageFaults.isDiskAccessLikely();
-        if (startsInline && execution.runInlineSlice(INLINE_SLICE_NANOS)) {
-            completeOrRepeatRead(request, execution, response);
-            return;
+        boolean mayContinue;
+        try {
+            if (startsInline && execution.runInlineSlice(INLINE_SLICE_NANOS)) {
+                completeOrRepeatRead(request, execution, response);
+                return;
+            }
+            mayContinue = execution.getPageBytes() <= MAX_QUEUED_PAGE_BYTES;
+        } catch (WorkBudget.ExhaustedException _) {
+            mayContinue = false;
         }
-        ReadExecution queued =
-                execution.getPageBytes() <= MAX_QUEUED_PAGE_BYTES ? execution : new ReadExecution(replicas, request);
+        ReadExecution queued = mayContinue ? execution : new ReadExecution(replicas, request);
         boolean isLookUp = isFirstPage
                 && (keyCount > 0
                         || request.afterTimestamp() != null

@@ -44,8 +44,8 @@ public record DeltaBatch(int level, Map<Integer, Run> runs) {
         for (DeltaTarget target : targets) {
             DeltaSorter deltas = new DeltaSorter(
                     directory, target.getKeyspace().getOptions(), buffer, MAX_BUFFER_FACTOR * budgetedBytes);
-            WorkBudget budget =
-                    new WorkBudget(MAX_DELTA_BYTES_PER_BYTE * budgetedBytes, MAX_NANOS_PER_BYTE * budgetedBytes);
+            DerivationBudget budget =
+                    new DerivationBudget(MAX_DELTA_BYTES_PER_BYTE * budgetedBytes, MAX_NANOS_PER_BYTE * budgetedBytes);
             if (target.tryWriteDeltas(new ChunkCursor(table, chunks), deltas, budget)) {
                 runs.put(target.getId(), deltas.finishSingleRun());
             } else {

@@ -15,5 +15,5 @@ public interface DeltaTarget {
      * {@code budget}. Another call then continues with the next update. The rows of a table are no larger than its updates,
      * and never stop. Any thread may call it.
      */
-    boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, WorkBudget budget);
+    boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget);
 }

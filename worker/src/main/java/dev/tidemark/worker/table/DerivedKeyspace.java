@@ -16,5 +16,5 @@ public sealed interface DerivedKeyspace extends DeltaTarget permits SecondaryInd
      *
      * @return the bytes that it added to the memtable, or {@link #BUDGET_EXCEEDED}
      */
-    long tryApplyChanges(List<RowChange> changes, long timestamp, WorkBudget budget);
+    long tryApplyChanges(List<RowChange> changes, long timestamp, DerivationBudget budget);
 }

@@ -98,7 +98,8 @@ public final class DerivedKeyspaceBuilder {
         batch.reset();
         boolean isComplete = false;
         while (!isComplete && mayContinue()) {
-            WorkBudget budget = new WorkBudget(deltas.getByteCount() + MAX_BATCH_OUTPUT_BYTES, MAX_BATCH_NANOS);
+            DerivationBudget budget =
+                    new DerivationBudget(deltas.getByteCount() + MAX_BATCH_OUTPUT_BYTES, MAX_BATCH_NANOS);
             isComplete = target.tryWriteDeltas(updates, deltas, budget);
         }
     }

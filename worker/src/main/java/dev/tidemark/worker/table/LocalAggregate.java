@@ -12,6 +12,8 @@ import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.RowSizeLimit;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.view.LinearPlan;
 import dev.tidemark.worker.store.DeltaSorter;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
@@ -37,15 +39,21 @@ public final class LocalAggregate implements DerivedKeyspace {
     private final TableDefinition.LocalAccumulation definition;
     private final Keyspace keyspace;
     private final Accumulator applyAccumulator;
+    private final boolean callsFunctions;
 
     LocalAggregate(TableDefinition.LocalAccumulation definition, Keyspace keyspace) {
         this.definition = definition;
         this.keyspace = keyspace;
         this.applyAccumulator = createAccumulator();
+        this.callsFunctions = callsFunctions(definition.accumulation());
     }
 
     static KeyspaceOptions createOptions(int keyWidth) {
         return new KeyspaceOptions(new ValueKind.Additive(keyWidth), true, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
+    }
+
+    public static boolean callsFunctions(Accumulation accumulation) {
+        return accumulation.listExpressions().stream().anyMatch(LinearPlan::canFail);
     }
 
     public int getKeyWidth() {
@@ -71,12 +79,12 @@ public final class LocalAggregate implements DerivedKeyspace {
     }
 
     @Override
-    public long tryApplyChanges(List<RowChange> changes, long timestamp, WorkBudget budget) {
-        for (RowChange change : changes) {
-            if (!tryAccumulate(change.oldRow(), -1, budget) || !tryAccumulate(change.newRow(), 1, budget)) {
-                applyAccumulator.drain();
-                return BUDGET_EXCEEDED;
-            }
+    public long tryApplyChanges(List<RowChange> changes, long timestamp, DerivationBudget budget) {
+        if (!(callsFunctions
+                ? budget.tryEvaluate(() -> tryAccumulateAll(changes, budget))
+                : tryAccumulateAll(changes, budget))) {
+            applyAccumulator.drain();
+            return BUDGET_EXCEEDED;
         }
         long byteCount = estimateBytes(applyAccumulator);
         drainGroups(applyAccumulator, (key, value) -> keyspace.add(key, timestamp, value));
@@ -84,7 +92,7 @@ public final class LocalAggregate implements DerivedKeyspace {
     }
 
     @Override
-    public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, WorkBudget budget) {
+    public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget) {
         Accumulator accumulator = createAccumulator();
         BiConsumer<byte[], byte[]> output =
                 (key, value) -> deltas.reserveEntry().add(key, value);
@@ -106,7 +114,16 @@ public final class LocalAggregate implements DerivedKeyspace {
         return new Accumulator(definition.accumulation(), RowSizeLimit.VIEW);
     }
 
-    private boolean tryAccumulate(@Nullable Row row, long diff, WorkBudget budget) {
+    private boolean tryAccumulateAll(List<RowChange> changes, DerivationBudget budget) {
+        for (RowChange change : changes) {
+            if (!tryAccumulate(change.oldRow(), -1, budget) || !tryAccumulate(change.newRow(), 1, budget)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean tryAccumulate(@Nullable Row row, long diff, DerivationBudget budget) {
         if (row == null) {
             return true;
         }

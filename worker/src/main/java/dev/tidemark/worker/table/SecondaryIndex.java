@@ -56,7 +56,7 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
     }
 
     @Override
-    public long tryApplyChanges(List<RowChange> changes, long timestamp, WorkBudget budget) {
+    public long tryApplyChanges(List<RowChange> changes, long timestamp, DerivationBudget budget) {
         ByteWriter scratch = new ByteWriter(32);
         List<Entry> entries = new ArrayList<>();
         long byteCount = 0;
@@ -89,7 +89,7 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
     }
 
     @Override
-    public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, WorkBudget budget) {
+    public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget) {
         int[] columns = Ints.toArray(definition.columns());
         ByteWriter value = new ByteWriter(16);
         while (updates.next()) {

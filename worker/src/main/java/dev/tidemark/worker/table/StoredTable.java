@@ -204,7 +204,7 @@ public final class StoredTable implements DeltaTarget {
     }
 
     @Override
-    public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, WorkBudget budget) {
+    public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget) {
         int keyWidth = definition.primaryKey().size();
         while (updates.next()) {
             DeltaBuffer buffer = deltas.reserveEntry();
