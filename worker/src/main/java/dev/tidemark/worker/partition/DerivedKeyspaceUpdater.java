@@ -25,6 +25,9 @@ final class DerivedKeyspaceUpdater {
     /** The processor time of one transaction's changes to one keyspace. */
     private static final long MAX_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+    /** Each failed attempt halves the budgets of the same transaction, up to this, which bounds the work that is wasted. */
+    private static final int MAX_BUDGET_DIVISOR = 128;
+
     private final ReplicaTasks tasks;
 
     /** The id of the table of each keyspace that has deferred changes, by the id of that keyspace. */
@@ -38,16 +41,20 @@ final class DerivedKeyspaceUpdater {
 
     /** Applies or defers the transaction at {@code timestamp}, which the history of {@code table} has. */
     void applyChanges(StoredTable table, List<RowChange> changes, long timestamp) {
+        int divisor = 2;
         for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
             if (derived.getKeyspace().getCoverage().isDeferred()) {
                 continue;
             }
             // One keyspace may take only half of what is left, so that it is deferred before the others are.
-            long maxBytes = (tasks.pools().getMemtableLimitBytes() - entryBytes) / 2;
+            long maxBytes = (tasks.pools().getMemtableLimitBytes() - entryBytes) / divisor;
             long byteCount = derived.tryApplyChanges(
-                    table.padChanges(changes), timestamp, new DerivationBudget(maxBytes, MAX_APPLY_NANOS));
+                    table.padChanges(changes),
+                    timestamp,
+                    new DerivationBudget(maxBytes, 2 * MAX_APPLY_NANOS / divisor));
             if (byteCount == DerivedKeyspace.BUDGET_EXCEEDED) {
                 deferChanges(table, derived, timestamp);
+                divisor = Math.min(2 * divisor, MAX_BUDGET_DIVISOR);
             } else {
                 entryBytes += byteCount;
             }

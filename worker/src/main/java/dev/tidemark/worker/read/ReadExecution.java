@@ -21,6 +21,8 @@ final class ReadExecution {
     /** Sorting this many keys of a memtable takes about as long as an inline slice. */
     private static final int MAX_INLINE_SORTED_KEY_COUNT = 1024;
 
+    private static final int MAX_QUEUED_PAGE_BYTES = 16 << 10;
+
     /** About a millisecond. */
     private static final int MAX_INLINE_STEP_COUNT = 100_000;
 
@@ -78,8 +80,12 @@ final class ReadExecution {
         return unfinished.isEmpty() || page.isFull();
     }
 
-    long getPageBytes() {
-        return page.getByteCount();
+    /**
+     * Returns whether to keep the result of an inline slice. Queues must hold few rows, and expressions that were compiled
+     * under a {@link WorkBudget} are bounded by nothing else.
+     */
+    boolean mayContinueInPool() {
+        return !page.mayHaveCostlyRows() && page.getByteCount() <= MAX_QUEUED_PAGE_BYTES;
     }
 
     WorkerProtocol.Rows buildResponse() {

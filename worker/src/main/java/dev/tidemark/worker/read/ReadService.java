@@ -38,9 +38,6 @@ public final class ReadService implements AutoCloseable {
     private static final int MAX_INLINE_KEY_COUNT = 256;
     private static final int MAX_QUEUED_READS = 4096;
 
-    /** A read whose inline slice collected more than this starts over in the pool, so that the queues hold few rows. */
-    private static final int MAX_QUEUED_PAGE_BYTES = 4 << 10;
-
     /** Pages that are not yet sent may take the worker's memory divided by this. */
     private static final int RESPONSE_MEMORY_DIVISOR = 8;
 
@@ -161,7 +158,7 @@ public final class ReadService implements AutoCloseable {
                 completeOrRepeatRead(request, execution, response);
                 return;
             }
-            mayContinue = execution.getPageBytes() <= MAX_QUEUED_PAGE_BYTES;
+            mayContinue = !startsInline || execution.mayContinueInPool();
         } catch (WorkBudget.ExhaustedException _) {
             mayContinue = false;
         }

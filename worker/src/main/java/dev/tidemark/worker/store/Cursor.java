@@ -17,6 +17,9 @@ public abstract class Cursor {
     /** A frequently updated key has thousands of versions; past this many, a seek is cheaper than stepping over them. */
     static final int MAX_SEQUENTIAL_SKIPS = 8;
 
+    /** The part of a key that {@link #releaseKey} keeps at least. */
+    static final int RETAINED_KEY_BYTES = 16 << 10;
+
     static final byte[] NO_BYTES = new byte[0];
 
     byte[] key = NO_BYTES;
@@ -40,6 +43,11 @@ public abstract class Cursor {
 
     /** Moves to the next entry. It may be called only while the previous move returned true. */
     public abstract boolean next();
+
+    /** May free all but the start of a large key. No other method may be called before {@link #restoreKey}. */
+    void releaseKey() {}
+
+    void restoreKey() {}
 
     /** Moves to the newest version of the next key. */
     boolean nextKey() {

@@ -2,7 +2,10 @@ package dev.tidemark.worker.store;
 
 import java.util.List;
 
-/** Interleaves cursors by key. For equal keys it returns all entries of an earlier input before those of a later one. */
+/**
+ * Interleaves cursors by key. For equal keys it returns all entries of an earlier input before those of a later one. Only
+ * the current input holds a large key whole.
+ */
 final class MergeCursor extends Cursor {
     private final Cursor[] inputs;
     /** The indexes of the inputs that have an entry, sorted by that entry. Inputs are few, so this beats a heap. */
@@ -24,10 +27,13 @@ final class MergeCursor extends Cursor {
     boolean seek(byte[] targetKey, int targetLength, long targetTimestamp) {
         activeCount = 0;
         for (int index = 0; index < inputs.length; index++) {
+            inputs[index].restoreKey();
             if (inputs[index].seek(targetKey, targetLength, targetTimestamp)) {
                 System.arraycopy(order, 0, order, 1, activeCount++);
                 order[0] = index;
                 repositionFirstInput();
+            } else {
+                inputs[index].releaseKey();
             }
         }
         return loadEntry();
@@ -38,6 +44,7 @@ final class MergeCursor extends Cursor {
         if (inputs[order[0]].next()) {
             repositionFirstInput();
         } else {
+            inputs[order[0]].releaseKey();
             System.arraycopy(order, 1, order, 0, --activeCount);
         }
         return loadEntry();
@@ -49,21 +56,42 @@ final class MergeCursor extends Cursor {
         int position = 0;
         while (position + 1 < activeCount) {
             int otherIndex = order[position + 1];
-            Cursor other = inputs[otherIndex];
-            int comparison = Keys.compare(moved.key, moved.keyLength, other.key, other.keyLength);
+            int comparison = compareKeys(moved, inputs[otherIndex]);
             if (comparison < 0 || (comparison == 0 && movedIndex < otherIndex)) {
                 break;
             }
             order[position++] = otherIndex;
         }
         order[position] = movedIndex;
+        if (moved.keyLength > RETAINED_KEY_BYTES) {
+            moved.releaseKey();
+        }
+    }
+
+    /** The key of {@code other} may be released. */
+    private static int compareKeys(Cursor moved, Cursor other) {
+        if (other.keyLength <= RETAINED_KEY_BYTES) {
+            return Keys.compare(moved.key, moved.keyLength, other.key, other.keyLength);
+        }
+        int comparison =
+                Keys.compare(moved.key, Math.min(moved.keyLength, RETAINED_KEY_BYTES), other.key, RETAINED_KEY_BYTES);
+        if (comparison == 0) {
+            other.restoreKey();
+            comparison = Keys.compare(moved.key, moved.keyLength, other.key, other.keyLength);
+            other.releaseKey();
+        }
+        return comparison;
     }
 
     private boolean loadEntry() {
         if (activeCount == 0) {
             return false;
         }
-        setEntry(inputs[order[0]]);
+        Cursor first = inputs[order[0]];
+        if (first.keyLength > RETAINED_KEY_BYTES) {
+            first.restoreKey();
+        }
+        setEntry(first);
         return true;
     }
 }

@@ -2,6 +2,8 @@ package dev.tidemark.worker.store;
 
 import dev.tidemark.core.codec.ByteReader;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ final class RunCursor extends Cursor {
     private int blockLength;
     private int position;
     private boolean hasEntry;
+
+    /** The offset in the block at which the current key would start if it shared nothing with its predecessor. */
+    private int keyOffset;
 
     RunCursor(Run run) {
         this.run = run;
@@ -72,6 +77,24 @@ final class RunCursor extends Cursor {
             hasEntry = false;
         }
         return hasEntry;
+    }
+
+    /** A large key ends its block, and shares less than the retained bytes with the small keys before it. */
+    @Override
+    void releaseKey() {
+        if (keyLength > RETAINED_KEY_BYTES && mappedBlock != null && position == blockLength) {
+            key = Arrays.copyOf(key, RETAINED_KEY_BYTES);
+            value = NO_BYTES;
+        }
+    }
+
+    @Override
+    void restoreKey() {
+        if (key.length < keyLength) {
+            key = Arrays.copyOf(key, keyLength);
+            Objects.requireNonNull(mappedBlock)
+                    .get(keyOffset + RETAINED_KEY_BYTES, key, RETAINED_KEY_BYTES, keyLength - RETAINED_KEY_BYTES);
+        }
     }
 
     /** Returns the first key of a block shortly before {@code upperKey}, or null if few entries precede that key. */
@@ -169,7 +192,7 @@ final class RunCursor extends Cursor {
 
     /** Moves to the first entry of {@code newBlock}. */
     private void moveToBlock(int newBlock) {
-        if (newBlock != block) {
+        if (newBlock != block || value == NO_BYTES) {
             boolean isNearby = newBlock > block && newBlock - block <= MAX_SCAN_GAP_BLOCKS;
             ascendingBlockCount = isNearby ? ascendingBlockCount + 1 : 0;
             blockLength = run.getBlockLength(newBlock);
@@ -227,6 +250,7 @@ final class RunCursor extends Cursor {
             key = Keys.ensureCapacity(key, keyLength);
         }
         System.arraycopy(value, position, key, sharedLength, suffixLength);
+        keyOffset = position - sharedLength;
         position += suffixLength;
         decodeVersion();
     }

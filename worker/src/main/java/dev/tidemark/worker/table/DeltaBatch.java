@@ -26,10 +26,10 @@ public record DeltaBatch(int level, Map<Integer, Run> runs) {
     // A derived keyspace that needs more than this for each byte of the chunks is left out, because the apply thread
     // waits for sorting when that falls behind, and at the commit.
     private static final int MAX_DELTA_BYTES_PER_BYTE = 8;
-    private static final int MAX_NANOS_PER_BYTE = 500;
+    private static final int MAX_NANOS_PER_BYTE = 150;
 
     /** Smaller chunks get the budget of this size. */
-    private static final int MIN_BUDGETED_BYTES = 256 << 10;
+    private static final int MIN_BUDGETED_BYTES = 512 << 10;
 
     /** The deltas of narrow rows take up to this many times the size of their chunks while they are sorted. */
     private static final int MAX_BUFFER_FACTOR = 4;
