@@ -4,6 +4,7 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.WorkBudget;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class ValueMeter {
     /** Functions need not announce a smaller allocation. */
     private static final int MIN_RESERVED_BYTES = 16 << 10;
+
+    /** A shared thread gives up before it computes a large value, and so before it would wait for a permit. */
+    private static final int BYTES_PER_STEP = 8;
 
     private static final long LARGE_BYTES = 1 << 20;
     private static final long HUGE_BYTES = 16 << 20;
@@ -63,6 +67,7 @@ public final class ValueMeter {
     /** Announces that the current function is about to allocate a value of {@code byteCount} bytes, or has grown one to that. */
     public static void reserveBytes(long byteCount) {
         if (byteCount >= MIN_RESERVED_BYTES) {
+            WorkBudget.chargeActive(byteCount / BYTES_PER_STEP);
             ValueMeter meter = CURRENT.get();
             meter.admitBytes(meter.heldBytes + byteCount);
         }
