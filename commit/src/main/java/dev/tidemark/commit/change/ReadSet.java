@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadSet {
     private static final int MAX_KEY_COUNT = 16_384;
+    private static final int MAX_KEY_BYTES = 1 << 20;
 
     private final Set<ReadSpec> otherSpecs = new LinkedHashSet<>();
     private final Map<ReadSpec, KeySet> keySets = new LinkedHashMap<>();
@@ -96,6 +97,7 @@ public final class ReadSet {
         private @Nullable Set<Bytes> keys = new HashSet<>();
         private @Nullable Bytes minKey;
         private Bytes maxKey = Bytes.EMPTY;
+        private long keyBytes;
 
         KeySet(List<Integer> columns) {
             this.columns = columns;
@@ -108,8 +110,9 @@ public final class ReadSet {
             if (key.compareTo(maxKey) > 0) {
                 maxKey = key;
             }
-            if (keys != null && keys.add(key) && keys.size() > MAX_KEY_COUNT) {
-                keys = null;
+            if (keys != null && keys.add(key)) {
+                keyBytes += key.getLength();
+                keys = keys.size() > MAX_KEY_COUNT || keyBytes > MAX_KEY_BYTES ? null : keys;
             }
         }
 

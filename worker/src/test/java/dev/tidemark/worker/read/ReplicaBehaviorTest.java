@@ -52,6 +52,7 @@ class ReplicaBehaviorTest {
     @BeforeEach
     void loadItems() throws IOException {
         replica = new TestReplica();
+        replica.useAllMemory();
         log.appendEntry(TestSchema.createCatalogChange(ITEMS));
         log.addChanges(ITEMS_ID, TestSchema.createInsertions(0, ROW_COUNT));
         applyEntry();

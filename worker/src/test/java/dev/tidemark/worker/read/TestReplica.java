@@ -28,6 +28,11 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
 
     TestReplica() throws IOException {}
 
+    /** Raises the budget of derived keyspaces from its minimum, so that an index defers no transaction of the tests. */
+    void useAllMemory() {
+        pools.setReplicaCount(1);
+    }
+
     PartitionReplica getReplica() {
         return replica;
     }
