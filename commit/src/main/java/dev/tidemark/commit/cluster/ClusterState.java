@@ -49,7 +49,7 @@ public record ClusterState(
             0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0);
 
     private static final int FORMAT_VERSION = 1;
-    private static final int MAX_FENCED_SESSION_COUNT = 50_000;
+    static final int MAX_FENCED_SESSION_COUNT = 50_000;
     private static final Codec<ClusterState> CODEC = Codec.of(ClusterState.class);
 
     /**

@@ -1,0 +1,60 @@
+# Outcomes that hold after any delay
+
+## The problem
+
+Release 0.2.0 kept every outcome for 600 s, and compared a resubmission only by its number of statements and result types. Independent
+checks showed what follows. `DELETE` under the id of an `UPDATE` was acknowledged and deleted nothing. After the retention a committed id
+was `not_committed` and ran again. With 2 of 3 nodes down for 615 s, 17 of 39 resubmitted increments applied twice, and a gateway that
+was paused past the retention committed 20 of 20 fenced ids. The root is that "no row" meant both "never committed" and "forgotten".
+
+## When an id may be forgotten
+
+| Option | Verdict |
+|---|---|
+| A longer retention | Moves the fault; a pause has no upper bound |
+| Keep every id | Correct, but 60,000 corrections/s add about 5 billion rows a day |
+| Per-client sequence numbers with a low-water mark, as Kafka's producers have | Constant space, but it needs a session protocol that no PostgreSQL driver has |
+| An id that carries its time, and a horizon in the log | Chosen, with "keep every id" for ids without a time |
+
+The first plan was a prefix and a UUIDv7. Java 25 and Python 3.13 cannot generate one without a library, and milliseconds in
+decimal take one expression in any language, so the form is `timed:millis:text`.
+
+A row must outlive its id's time, and a client's clock can be ahead. Workers drop expired rows by commit timestamp, mostly as whole
+files, and a per-row expiry would have ended that. Storing such ids as permanent ones would have made every probe read two tables. Instead
+workers keep rows 60 s longer, and an id that is further ahead than that is refused.
+
+The existing table became the permanent one, and the new table expires. The other way round, the outcomes of 0.2.0 would have needed a
+migration job that races their expiry. This way the old `outcomesSince` means exactly "purged before", in old log entries too.
+
+## The clock of the retention
+
+0.2.0 sampled on each replica's monotonic clock, and its journal claimed that this survives an outage. It did only if every log replica was down: a surviving one
+kept counting. Counting on the leader alone would restart the retention at each election, so frequent elections would stop expiry. Now the leader
+proposes `servedMillis` once a second while all partitions are served and a gateway is up. Without a majority the proposal does not commit,
+and every replica samples against that replicated clock.
+
+A wrong guess: that the log's timestamp is a good sample. After the leader's clock jumps 10 minutes ahead for 3 s, timestamps stay ahead for 20 minutes,
+and a horizon taken from them would refuse the new ids of correct clients. The horizon is therefore the minimum of the sampled timestamp, the
+sampled wall clock, and the current wall clock minus the retention.
+
+## What a resubmission is compared by
+
+A digest of the plan, or of the decoded parameters, cannot be computed once a column is dropped, because parameter types come from planning.
+Storing the types with each outcome would cost log bytes on every write. The digest covers the user, the text, and each parameter as the client
+typed it; an untyped one counts as its raw text. A write that no longer plans gets a placeholder plan if its id has committed, and so reaches
+the ordinary replay. 64 bits suffice, because only digests under one id are ever compared.
+
+DDL that changes nothing records an outcome too. Otherwise a resubmitted `DROP TABLE IF EXISTS t; CREATE TABLE t ...` would number its transactions
+differently the second time, and drop the table.
+
+## Results that are sent before the commit
+
+0.2.0 noticed a resubmitted block only at a key collision, so generated keys escaped it. Now the first write of a block with an id reads the outcome at
+the snapshot, which costs one call to a worker. A concurrent submission can still commit first. Comparing all results would need the
+outcome to hold those of queries too, so COMMIT instead succeeds only if the client saw nothing but equal row counts. A random number in the outcome
+tells the gateway's own unanswered attempt from another submission; without it every failover would have turned such COMMITs into errors.
+
+## Not built
+
+An id in a comment of the statement would reach drivers that cannot pipeline. But a batch that a driver splits at Sync would then start again at the first id,
+and its equal statements would be taken for resubmissions. A local setting fails visibly instead, or is covered by BEGIN.
