@@ -24,6 +24,11 @@ public interface Environment {
     /** Returns a value that the sequence {@code sequenceId} has never returned before. */
     long allocateSequenceValue(int sequenceId);
 
+    /** Returns a value for {@code row}. An environment that evaluates its statement again gives a row the same value each time. */
+    default long allocateSequenceValue(int sequenceId, Row row) {
+        return allocateSequenceValue(sequenceId);
+    }
+
     default DataflowLimits getLimits() {
         return DataflowLimits.DEFAULT;
     }

@@ -29,7 +29,7 @@ public final class LiveStatement implements AutoCloseable {
     private final StatementContext context;
     private final @Nullable UpdateCursor input;
     /** Every sequence value drawn so far. A new evaluation reuses them, on the gateway and in the sequencer. */
-    private final Map<Integer, List<Long>> sequenceValues;
+    private final List<DrawnValue> sequenceValues;
 
     private @Nullable List<ReadSpec> initialReads;
     private @Nullable Dataflow dataflow;
@@ -55,7 +55,7 @@ public final class LiveStatement implements AutoCloseable {
             @Nullable ExecutablePlan plan,
             StatementContext context,
             @Nullable UpdateCursor input,
-            Map<Integer, List<Long>> sequenceValues) {
+            List<DrawnValue> sequenceValues) {
         this.plan = plan;
         this.context = context;
         this.input = input;
@@ -63,18 +63,18 @@ public final class LiveStatement implements AutoCloseable {
     }
 
     public static LiveStatement create(ExecutablePlan plan, StatementContext context, @Nullable UpdateCursor input) {
-        return new LiveStatement(plan, context, input, new HashMap<>());
+        return new LiveStatement(plan, context, input, new ArrayList<>(0));
     }
 
     /** Returns a statement that repeats an evaluation which drew {@code sequenceValues}. */
     public static LiveStatement createRepeated(
-            ExecutablePlan plan, StatementContext context, Map<Integer, List<Long>> sequenceValues) {
+            ExecutablePlan plan, StatementContext context, List<DrawnValue> sequenceValues) {
         return new LiveStatement(plan, context, null, sequenceValues);
     }
 
     /** Returns a statement that reads no table and was evaluated elsewhere. Only its keys remain to be checked. */
     public static LiveStatement createFixed(Effect effect) {
-        LiveStatement statement = new LiveStatement(null, StatementContext.EMPTY, null, Map.of());
+        LiveStatement statement = new LiveStatement(null, StatementContext.EMPTY, null, List.of());
         statement.hydrated = true;
         statement.fixedEffect = effect;
         statement.changes = effect.changes();
@@ -83,7 +83,7 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Returns a statement that fails at every timestamp. */
     public static LiveStatement createFailed(SqlError error) {
-        LiveStatement statement = new LiveStatement(null, StatementContext.EMPTY, null, Map.of());
+        LiveStatement statement = new LiveStatement(null, StatementContext.EMPTY, null, List.of());
         statement.hydrated = true;
         statement.fixedError = error;
         return statement;
@@ -131,13 +131,8 @@ public final class LiveStatement implements AutoCloseable {
         return context;
     }
 
-    public Map<Integer, List<Long>> copySequenceValues() {
-        if (sequenceValues.isEmpty()) {
-            return Map.of();
-        }
-        Map<Integer, List<Long>> copy = new HashMap<>();
-        sequenceValues.forEach((sequenceId, values) -> copy.put(sequenceId, List.copyOf(values)));
-        return copy;
+    public List<DrawnValue> copySequenceValues() {
+        return List.copyOf(sequenceValues);
     }
 
     public boolean readsTables() {
@@ -406,7 +401,8 @@ public final class LiveStatement implements AutoCloseable {
 
     private final class StatementEnvironment implements Environment, DataSource {
         private final TransactionHost host;
-        private final Map<Integer, Integer> usedValueCounts = new HashMap<>();
+        private final @Nullable ReusableValues earlierValues =
+                sequenceValues.isEmpty() ? null : new ReusableValues(sequenceValues);
 
         StatementEnvironment(TransactionHost host) {
             this.host = host;
@@ -460,18 +456,20 @@ public final class LiveStatement implements AutoCloseable {
 
         @Override
         public long allocateSequenceValue(int sequenceId) {
-            int index = usedValueCounts.merge(sequenceId, 1, Integer::sum) - 1;
-            List<Long> values = sequenceValues.getOrDefault(sequenceId, List.of());
-            if (index < values.size()) {
-                return values.get(index);
+            return host.allocateSequenceValue(sequenceId);
+        }
+
+        @Override
+        public long allocateSequenceValue(int sequenceId, Row row) {
+            if (!readsTables() || updates == null) {
+                return allocateSequenceValue(sequenceId);
             }
-            long value = host.allocateSequenceValue(sequenceId);
-            if (readsTables() && updates != null) {
-                sequenceValues
-                        .computeIfAbsent(sequenceId, _ -> new ArrayList<>())
-                        .add(value);
+            DrawnValue drawn = earlierValues == null ? null : earlierValues.takeValue(sequenceId, row.hashCode());
+            if (drawn == null) {
+                drawn = new DrawnValue(sequenceId, row.hashCode(), allocateSequenceValue(sequenceId));
+                sequenceValues.add(drawn);
             }
-            return value;
+            return drawn.value();
         }
     }
 }

@@ -212,9 +212,16 @@ public final class LiveTransaction implements AutoCloseable {
     public long advanceTimestamp(long newTimestamp) {
         streamedQueries.beginCatchUp(statements, timestamp);
         long updateCount = source.advanceTimestamp(newTimestamp);
+        long previousTimestamp = timestamp;
         timestamp = newTimestamp;
         if (!isSmall()) {
-            advanceDataflows();
+            List<ReadSpec> sharedReads = statements.size() == 1
+                    ? List.of()
+                    : statements.stream()
+                            .flatMap(statement -> statement.getInitialReads().stream())
+                            .filter(spec -> spec.reduction() == null)
+                            .toList();
+            source.runWithChanges(sharedReads, previousTimestamp, this::advanceDataflows);
         } else if (updateCount > 0) {
             workingSet.removeHints();
             resetReaders();

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * in a {@link ReadSet}. Not thread-safe.
  */
 final class RecordingSource implements DataSource {
+    private static final int MAX_PREFETCHED_CHANGE_COUNT = 65_536;
+    private static final int MAX_PREFETCHED_CHANGE_BYTES = 8 << 20;
+
     private final DataSource remote;
     private final Supplier<Catalog> catalog;
     private final WorkingSet workingSet;
@@ -35,6 +38,8 @@ final class RecordingSource implements DataSource {
     private long currentTimestamp;
     private boolean carriesRows = true;
     private boolean inQuery;
+    /** The updates of some reads in the catch-up that is running, by key. */
+    private final WorkingSet prefetchedChanges = new WorkingSet();
 
     RecordingSource(
             TransactionHost host,
@@ -103,26 +108,48 @@ final class RecordingSource implements DataSource {
      * of {@code specs} that does not fit the budget.
      */
     void prefetchReads(List<ReadSpec> specs, Map<Integer, Set<Bytes>> keysByTable) {
-        Map<ReadSpec, Set<Bytes>> keysByShape = new LinkedHashMap<>();
         List<Update> knownRows = new ArrayList<>();
+        List<ReadSpec> missingReads = new ArrayList<>(specs.size());
         for (ReadSpec spec : specs) {
             ReadSpec missing = workingSet.lookUp(spec, knownRows);
             if (missing != null) {
-                keysByShape
-                        .computeIfAbsent(WorkingSet.removeKeys(missing), _ -> new HashSet<>())
-                        .addAll(WorkingSet.getKeys(missing));
+                missingReads.add(missing);
             }
         }
         List<Fetch> fetches = new ArrayList<>();
         try {
-            keysByShape.forEach(
-                    (shape, keys) -> fetches.add(new Fetch(WorkingSet.withKeys(shape, keys), List.of(), false)));
+            mergeKeys(missingReads).forEach(spec -> fetches.add(new Fetch(spec, List.of(), false)));
             Map<ReadSpec, UpdateCursor> probes = new LinkedHashMap<>(0);
             keysByTable.forEach((tableId, keys) -> openProbe(catalog.get().getTable(tableId), keys, knownRows, probes));
             finishProbes(probes, knownRows);
             fetches.forEach(Fetch::readWhileCarried);
         } finally {
             fetches.forEach(Fetch::close);
+        }
+    }
+
+    /**
+     * Runs {@code catchUp}, in which dataflows advance from {@code afterTimestamp} to the current timestamp. The changes of
+     * {@code specs} take one read for each table and index, where the statements would make one each, one after another.
+     */
+    void runWithChanges(List<ReadSpec> specs, long afterTimestamp, Runnable catchUp) {
+        try {
+            for (ReadSpec spec : mergeKeys(specs)) {
+                SizeBudget changeBudget = new SizeBudget(MAX_PREFETCHED_CHANGE_COUNT, MAX_PREFETCHED_CHANGE_BYTES);
+                List<Update> changes = new ArrayList<>();
+                try {
+                    remote.readChanges(spec, afterTimestamp, currentTimestamp).drain(update -> {
+                        changeBudget.addOrThrow(update.row());
+                        changes.add(update);
+                    });
+                    prefetchedChanges.add(spec, changes);
+                } catch (TooLargeException _) {
+                    // Each statement streams its own changes instead.
+                }
+            }
+            catchUp.run();
+        } finally {
+            prefetchedChanges.clear();
         }
     }
 
@@ -155,7 +182,10 @@ final class RecordingSource implements DataSource {
 
     @Override
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        return remote.readChanges(spec, afterTimestamp, timestamp);
+        List<Update> changes = new ArrayList<>();
+        return prefetchedChanges.lookUp(spec, changes) == null
+                ? UpdateCursor.of(changes)
+                : remote.readChanges(spec, afterTimestamp, timestamp);
     }
 
     @Override
@@ -167,6 +197,17 @@ final class RecordingSource implements DataSource {
         if (!WorkingSet.isHint(spec)) {
             uncarriedReads.add(spec);
         }
+    }
+
+    /** Returns {@code specs}, with those that differ only in their keys merged into one. */
+    private static List<ReadSpec> mergeKeys(List<ReadSpec> specs) {
+        Map<ReadSpec, Set<Bytes>> keysByShape = new LinkedHashMap<>();
+        specs.forEach(spec -> keysByShape
+                .computeIfAbsent(WorkingSet.removeKeys(spec), _ -> new HashSet<>())
+                .addAll(WorkingSet.getKeys(spec)));
+        List<ReadSpec> merged = new ArrayList<>(keysByShape.size());
+        keysByShape.forEach((shape, keys) -> merged.add(WorkingSet.withKeys(shape, keys)));
+        return merged;
     }
 
     /** Adds the known rows with one of {@code keys} to {@code rows}, and the read of the others to {@code probes}. */

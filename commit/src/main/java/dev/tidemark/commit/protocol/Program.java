@@ -1,15 +1,15 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.commit.change.DrawnValue;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
-import java.util.Map;
 
 /** Everything needed to evaluate a statement again with the same random values, time and identities. */
-public record Program(PlanDigest plan, StatementContext context, Map<Integer, List<Long>> sequenceValues) {
+public record Program(PlanDigest plan, StatementContext context, List<DrawnValue> sequenceValues) {
     private static final Codec<Program> CODEC = Codec.of(Program.class);
 
     public static Program decode(Bytes encoded) {

@@ -68,7 +68,7 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
 
         private long addOccurrence(Row row) {
             long ordinal =
-                    sequenceId == null ? ++counter : execution.getEnvironment().allocateSequenceValue(sequenceId);
+                    sequenceId == null ? ++counter : execution.getEnvironment().allocateSequenceValue(sequenceId, row);
             if (execution.isLive()) {
                 execution.reserveBytes(ENTRY_BYTES + row.getEncoded().length);
                 occurrences.compute(Bytes.wrap(row.getEncoded()), (_, previous) -> new Occurrence(ordinal, previous));

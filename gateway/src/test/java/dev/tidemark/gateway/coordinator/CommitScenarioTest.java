@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +119,28 @@ class CommitScenarioTest {
             assertThat(second.statistics().scannedRowCount())
                     .as("only the outcome is read")
                     .isEqualTo(1);
+        });
+    }
+
+    @Test
+    void largeTransactionReadsTheChangesOfAllItsStatementsAtOnce() {
+        int statementCount = 200;
+        long delayNanos = TimeUnit.MILLISECONDS.toNanos(1);
+        runToCompletion(() -> {
+            client.executeWrite(
+                    "INSERT INTO accounts SELECT n, 0, 0 FROM generate_series(1, " + statementCount + ") AS n");
+            Transaction transaction = client.runInteractively(IntStream.rangeClosed(1, statementCount)
+                    .mapToObj(id -> "UPDATE accounts SET balance = balance + 1 WHERE id = " + id)
+                    .toArray(String[]::new));
+            client.executeWrite("UPDATE accounts SET balance = 5 WHERE id = 100");
+            cluster.setWorkerDelayNanos(delayNanos);
+            long startNanos = platform.getNanos();
+
+            assertThat(client.commitInteractively(transaction).error()).isNull();
+
+            assertThat(platform.getNanos() - startNanos)
+                    .as("simulated time")
+                    .isLessThan(statementCount * delayNanos / 2);
         });
     }
 

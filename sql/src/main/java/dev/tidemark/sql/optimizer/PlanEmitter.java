@@ -92,7 +92,7 @@ final class PlanEmitter {
                 yield Emitted.of(new Plan.Union(inputs), selectElements(union.columns(), positions));
             }
             case Relation.Ordinal ordinal -> {
-                Emitted input = emitRelation(ordinal.input(), neededIds);
+                Emitted input = emitOrdinalInput(ordinal, neededIds);
                 yield neededIds.get(ordinal.column().index())
                         ? input.appendColumns(
                                 new Plan.Ordinal(input.plan(), ordinal.sequenceId()),
@@ -258,6 +258,15 @@ final class PlanEmitter {
                         topK.limit(),
                         topK.offset()),
                 columns);
+    }
+
+    /** Drops unused columns of stored rows, so that a concurrent change to one does not give its row another sequence value. */
+    private Emitted emitOrdinalInput(Relation.Ordinal ordinal, BitSet neededIds) {
+        if (ordinal.sequenceId() == null || !Relations.containsNode(ordinal, Relation.Scan.class::isInstance)) {
+            return emitRelation(ordinal.input(), neededIds);
+        }
+        List<Column> columns = findNeededOutputs(ordinal.input(), neededIds);
+        return Emitted.of(emitPlan(ordinal.input(), columns), columns);
     }
 
     private Plan projectOutputs(Emitted input, List<? extends Expression> outputs) {

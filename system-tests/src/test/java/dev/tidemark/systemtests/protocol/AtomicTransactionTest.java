@@ -129,6 +129,19 @@ class AtomicTransactionTest extends ProtocolFixture {
     }
 
     @Test
+    void rowsKeepTheirGeneratedKeysWhenTheirSourceChanges() {
+        observer.runQuery("CREATE TABLE copies (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, source_id bigint);"
+                + "INSERT INTO t SELECT n, 0 FROM generate_series(1, 50) AS n");
+        String pairs = "SELECT string_agg(id || '=' || source_id, ' ' ORDER BY id) FROM copies";
+        client.runQuery("BEGIN; INSERT INTO copies (source_id) SELECT id FROM t WHERE v >= 0 RETURNING *");
+        String receivedPairs = client.queryRow(pairs);
+        observer.runQuery("UPDATE t SET v = v + 1 WHERE id % 3 = 0");
+
+        assertThat(client.runQuery("COMMIT")).isEqualTo(COMMITTED);
+        assertThat(observer.queryRow(pairs)).isEqualTo(receivedPairs);
+    }
+
+    @Test
     void readOnlyTransactionCommitsAtItsSnapshot() {
         observer.runQuery("CREATE TABLE altered (id int PRIMARY KEY); INSERT INTO altered VALUES (1)");
         client.runQuery("BEGIN; SELECT v FROM t WHERE id = 0; SELECT * FROM altered WHERE id = 1; SELECT * FROM t");
