@@ -81,7 +81,7 @@ class OverloadTest {
                     .mapToObj(nodeId -> threads.submit(() -> runPointWrites(nodeId, running)))
                     .toList();
             try {
-                for (Future<Boolean> session : threads.invokeAll(listSessions())) {
+                for (Future<Boolean> session : threads.invokeAll(openSessions())) {
                     session.get();
                 }
             } finally {
@@ -201,10 +201,11 @@ class OverloadTest {
                         .isEqualTo(expectedRowCount));
     }
 
-    private List<Callable<Boolean>> listSessions() {
+    /** Opens all connections, and returns the work of each. */
+private List<Callable<Boolean>> openSessions() throws SQLException {
         List<Callable<Boolean>> sessions = new ArrayList<>();
         for (Load load : listLoads()) {
-            IntStream.range(0, load.sessionCount()).forEach(index -> sessions.add(() -> runSession(load, index)));
+            for (int index = 0; index < load.sessionCount(); index++) { int sessionIndex = index; Connection connection = cluster.connect(1); sessions.add(() -> runSession(load, connection, sessionIndex)); }
         }
         addIdleSessions(sessions, scale(50), _ -> "SUBSCRIBE loads");
         addIdleSessions(sessions, scale(20), _ -> "SELECT * FROM documents");
@@ -230,15 +231,10 @@ class OverloadTest {
     /** Adds sessions that send one query and then neither read nor disconnect. */
     private void addIdleSessions(List<Callable<Boolean>> sessions, int sessionCount, IntFunction<String> queries) {
         int port = cluster.getSqlPort(1);
-        IntStream.range(0, sessionCount)
-                .forEach(index -> sessions.add(() -> idleClients.add(WireClient.connect(port)
-                        .addMessage('Q', queries.apply(index))
-                        .send())));
-    }
+        for (int index = 0; index < sessionCount; index++) { WireClient client = WireClient.connect(port).addMessage('Q', queries.apply(index)); sessions.add(() -> idleClients.add(client.send())); } }
 
-    private boolean runSession(Load load, int sessionIndex) throws SQLException, IOException {
-        String outcome = "completed";
-        try (Connection connection = cluster.connect(1)) {
+private boolean runSession(Load load, Connection connection, int sessionIndex) throws SQLException, IOException {
+        String outcome = "completed"; try (connection) {
             executeAll(connection, "SET statement_timeout = '" + STATEMENT_TIMEOUT_SECONDS + "s'");
             load.action().run(connection, sessionIndex);
         } catch (SQLException e) {
