@@ -6,6 +6,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.monitor.SessionActivity;
@@ -62,6 +63,13 @@ final class ResultWriter {
 
     /** Sends rows that the gateway has computed. */
     void sendRows(Portal portal, List<Row> rows, int maxRowCount, ZoneId zone) {
+        long sizeBytes = rows.stream().mapToLong(Row::estimateHeapBytes).sum();
+        if (sizeBytes > MemoryPool.GUARANTEED_BYTES) {
+            // No statement has passed the pool with these rows, and the client may never read them.
+            try (MemoryContext admitted = memory.createChild()) {
+                admitted.reserveBytes(sizeBytes);
+            }
+        }
         sendResult(
                 portal,
                 new StatementResult(0, UpdateCursor.of(Lists.transform(rows, row -> new Update(row, 1)))),

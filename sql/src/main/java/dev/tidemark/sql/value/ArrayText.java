@@ -31,6 +31,7 @@ final class ArrayText {
         StringJoiner result = new StringJoiner(",", "{", "}");
         for (Object element : array.getValues()) {
             result.add(element == null ? "NULL" : quoteElement(elementFormatter.apply(element)));
+            ValueMeter.reserveBytes(2L * result.length());
         }
         return result.toString();
     }

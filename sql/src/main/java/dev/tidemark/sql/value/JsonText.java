@@ -174,9 +174,13 @@ public final class JsonText {
             char character = string.charAt(index);
             int escapeIndex = ESCAPED_CHARACTERS.indexOf(character);
             if (escapeIndex >= 0) {
-                text.append('\\').append(ESCAPE_LETTERS.charAt(escapeIndex));
+                Texts.checkLength(text.append('\\')
+                        .append(ESCAPE_LETTERS.charAt(escapeIndex))
+                        .length());
             } else if (character < ' ') {
-                text.append("\\u").append(HexFormat.of().toHexDigits(character));
+                Texts.checkLength(text.append("\\u")
+                        .append(HexFormat.of().toHexDigits(character))
+                        .length());
             } else {
                 text.append(character);
             }

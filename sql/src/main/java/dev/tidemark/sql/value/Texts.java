@@ -57,12 +57,14 @@ public final class Texts {
 
     /** Returns {@code name} as SQL text, in double quotes only if it needs them. */
     public static String quoteIdentifier(String name) {
+        ValueMeter.reserveBytes(2L * name.length());
         return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
                 ? name
                 : '"' + name.replace("\"", "\"\"") + '"';
     }
 
     public static String quoteLiteral(String text) {
+        ValueMeter.reserveBytes(2L * text.length());
         return (text.indexOf('\\') >= 0 ? "E'" : "'")
                 + text.replace("\\", "\\\\").replace("'", "''") + "'";
     }

@@ -4,6 +4,7 @@ import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.executeUpdate;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.gateway.WireClient;
 import dev.tidemark.systemtests.fixture.TestCluster;
@@ -100,6 +101,22 @@ class OverloadTest {
             assertThat(readLong(connection, "SELECT count(*) FROM archives")).isEqualTo(insertedRowCount.get());
         }
         runEachLoadAlone();
+        assertExcessiveValuesAreRefused();
+    }
+
+    private void assertExcessiveValuesAreRefused() throws SQLException {
+        try (Connection connection = cluster.connect(1)) {
+            for (String columns : List.of(
+                    String.join(", ", Collections.nCopies(100, "repeat('x', 60000000)")),
+                    "to_jsonb(repeat(chr(1), 60000000))",
+                    "string_to_array(repeat('x,', 30000000), ',')",
+                    "('[' || repeat('1,', 30000000) || '1]')::jsonb")) {
+                assertThatThrownBy(() -> executeAll(connection, "SELECT " + columns))
+                        .isInstanceOfSatisfying(
+                                SQLException.class,
+                                e -> assertThat(e.getSQLState()).isEqualTo("54000"));
+            }
+        }
     }
 
     /** Also shows that the refused and the disconnected sessions have released their memory. */
@@ -202,13 +219,18 @@ class OverloadTest {
     }
 
     /** Opens all connections, and returns the work of each. */
-private List<Callable<Boolean>> openSessions() throws SQLException {
+    private List<Callable<Boolean>> openSessions() throws SQLException {
         List<Callable<Boolean>> sessions = new ArrayList<>();
         for (Load load : listLoads()) {
-            for (int index = 0; index < load.sessionCount(); index++) { int sessionIndex = index; Connection connection = cluster.connect(1); sessions.add(() -> runSession(load, connection, sessionIndex)); }
+            for (int index = 0; index < load.sessionCount(); index++) {
+                int sessionIndex = index;
+                Connection connection = cluster.connect(1);
+                sessions.add(() -> runSession(load, connection, sessionIndex));
+            }
         }
         addIdleSessions(sessions, scale(50), _ -> "SUBSCRIBE loads");
         addIdleSessions(sessions, scale(20), _ -> "SELECT * FROM documents");
+        addIdleSessions(sessions, scale(10), _ -> "SELECT repeat('x', 30000000)");
         addIdleSessions(
                 sessions,
                 scale(1_000),
@@ -231,10 +253,15 @@ private List<Callable<Boolean>> openSessions() throws SQLException {
     /** Adds sessions that send one query and then neither read nor disconnect. */
     private void addIdleSessions(List<Callable<Boolean>> sessions, int sessionCount, IntFunction<String> queries) {
         int port = cluster.getSqlPort(1);
-        for (int index = 0; index < sessionCount; index++) { WireClient client = WireClient.connect(port).addMessage('Q', queries.apply(index)); sessions.add(() -> idleClients.add(client.send())); } }
+        for (int index = 0; index < sessionCount; index++) {
+            WireClient client = WireClient.connect(port).addMessage('Q', queries.apply(index));
+            sessions.add(() -> idleClients.add(client.send()));
+        }
+    }
 
-private boolean runSession(Load load, Connection connection, int sessionIndex) throws SQLException, IOException {
-        String outcome = "completed"; try (connection) {
+    private boolean runSession(Load load, Connection connection, int sessionIndex) throws SQLException, IOException {
+        String outcome = "completed";
+        try (connection) {
             executeAll(connection, "SET statement_timeout = '" + STATEMENT_TIMEOUT_SECONDS + "s'");
             load.action().run(connection, sessionIndex);
         } catch (SQLException e) {
