@@ -42,3 +42,6 @@ Each was found by running single statements with values of 60 MB on a heap of 1 
 
 The first run of `OverloadTest` at scale 10 opened its 15,000 connections within 3 s, during the load, on four cores of a shared machine.
 No node stopped and no point write failed, but most logins exceeded the driver's timeout. The test now connects first.
+
+The second run failed a point write with 53000, though not for memory: 13,000 large writes queued ahead of it for the same 1,024 permits.
+Statements that only access rows by primary key now have permits of their own.

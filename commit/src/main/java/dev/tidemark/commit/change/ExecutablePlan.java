@@ -31,6 +31,7 @@ public final class ExecutablePlan {
     private final boolean inPlace;
     private final boolean singleScanQuery;
     private final boolean readsFewRows;
+    private final boolean pointAccess;
     private volatile @Nullable Bytes encoded;
     private volatile @Nullable PlanDigest digest;
 
@@ -43,6 +44,7 @@ public final class ExecutablePlan {
         resultTypeHash = hashTypes(listResultTypes(plan));
         inPlace = InPlacePlan.isInPlace(plan);
         singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
+        pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, catalog));
         readsFewRows = dataflow.isIndexed() || isTotal(plan.source());
     }
 
@@ -93,6 +95,11 @@ public final class ExecutablePlan {
         return readsFewRows;
     }
 
+    /** Returns whether the statement reads only by primary key, and writes only those rows or the ones in its text. */
+    public boolean isPointAccess() {
+        return pointAccess;
+    }
+
     /** Returns false for a write without a RETURNING clause. */
     public boolean returnsRows() {
         return targetTable == null || !listResultTypes(plan).isEmpty();
@@ -128,6 +135,17 @@ public final class ExecutablePlan {
 
     List<TableDefinition.UniqueConstraint> getUniqueConstraints() {
         return targetTable == null ? List.of() : targetTable.uniqueConstraints();
+    }
+
+    private static boolean mayYieldManyRows(Plan node, Catalog catalog) {
+        return switch (node) {
+            case Plan.Scan scan ->
+                !scan.access()
+                        .getEqualityColumns()
+                        .containsAll(catalog.getTable(scan.tableId()).primaryKey());
+            case Plan.FlatMap _, Plan.ViewScan _, Plan.Input _ -> true;
+            default -> false;
+        };
     }
 
     private static boolean isTotal(Plan source) {

@@ -37,7 +37,7 @@ public final class MemoryPool {
     /** A context counts in multiples of this, rounded down, so a point statement touches no shared state. */
     private static final long GRANULE_BYTES = 8 << 10;
 
-    /** Waiters hold permits for running statements, and must leave most of them to small statements. */
+    /** Waiters hold permits for running statements, and must leave most of them to statements that stay small. */
     private static final int MAX_WAITER_COUNT = 384;
 
     /** Priority passes on once its holder has not grown for this long, for example because its client does not read. */

@@ -8,7 +8,8 @@ import io.micrometer.core.instrument.Tags;
  * The capacity of one gateway. Each kind of work has its own pool, so that a flood of one kind, or clients that stop reading,
  * cannot stop corrections and point reads. Only streams and large results hold a permit while they wait for their client.
  *
- * @param statements the commit rounds and the queries by key that are running on the coordinator
+ * @param pointStatements the running writes and queries that only access rows by primary key
+ * @param statements the other commit rounds and queries by equality that are running on the coordinator
  * @param scans the other queries of tables, until their first rows are known
  * @param largeResults the queries that are still producing rows after those
  * @param tableFreeQueries the queries that read no table, so that operators can read system views under overload
@@ -17,6 +18,7 @@ import io.micrometer.core.instrument.Tags;
  * @param maxWaitMillis the longest wait for a permit, or for the memory of a message or of planning
  */
 public record Admission(
+        CapacityPool pointStatements,
         CapacityPool statements,
         CapacityPool scans,
         CapacityPool largeResults,
@@ -49,6 +51,7 @@ public record Admission(
         meters.gauge("tidemark.gateway.admission.waiting", tags, memory, MemoryPool::getWaiterCount);
         meters.more().counter("tidemark.gateway.admission.refusals", tags, memory, MemoryPool::getRefusalCount);
         return new Admission(
+                new CapacityPool("concurrent point statements", maxStatementCount, maxWaitMillis, meters),
                 new CapacityPool("concurrent statements", maxStatementCount, maxWaitMillis, meters),
                 new CapacityPool("concurrent scans", scanCount, maxWaitMillis, meters),
                 new CapacityPool("open large results", scanCount, maxWaitMillis / LARGE_RESULT_WAIT_DIVISOR, meters),

@@ -37,6 +37,7 @@ final class OpenTransaction {
     private int bufferedCount;
     private boolean writeAttempted;
     private boolean locking;
+    private boolean hasOnlyPointAccess = true;
     private long bufferedBytes;
     private int referenceCount = 1;
 
@@ -101,6 +102,9 @@ final class OpenTransaction {
         if (!plan.readsTables()) {
             return admission.tableFreeQueries();
         }
+        if (plan.isPointAccess()) {
+            return admission.pointStatements();
+        }
         boolean scans = Plans.containsNode(
                 plan.getPlan().source(),
                 node -> node instanceof Plan.Scan scan
@@ -110,7 +114,8 @@ final class OpenTransaction {
 
     /** Reads in one round what several statements will certainly read, before each is run. */
     void prefetchKeys(List<Statement> statements) {
-        runAdmitted(Phase.BUFFERING, resources.admission().statements(), () -> {
+        statements.forEach(this::recordAccess);
+        runAdmitted(Phase.BUFFERING, selectWritePool(null), () -> {
             transaction.prefetchKeys(statements, getCancellation());
             return statements;
         });
@@ -119,6 +124,7 @@ final class OpenTransaction {
     /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
     StatementResult bufferWrite(Statement statement, long statementBytes) {
         writeAttempted = true;
+        recordAccess(statement);
         StatementResult result = runAdmitted(Phase.BUFFERING, selectWritePool(statement), () -> {
             try {
                 return transaction.bufferWrite(statement, resources.settings().peekRequestId(), getCancellation());
@@ -142,6 +148,7 @@ final class OpenTransaction {
     }
 
     CommitReport commit(List<Step> steps, TransactionId lastId) {
+        steps.forEach(step -> recordAccess(step.statement()));
         CapacityPool pool =
                 selectWritePool(steps.isEmpty() ? null : steps.getLast().statement());
         long startNanos = System.nanoTime();
@@ -180,7 +187,22 @@ final class OpenTransaction {
     private CapacityPool selectWritePool(@Nullable Statement write) {
         return write != null && write.input() instanceof ClientInput input && !input.isComplete()
                 ? resources.admission().streams()
-                : resources.admission().statements();
+                : hasOnlyPointAccess
+                        ? resources.admission().pointStatements()
+                        : resources.admission().statements();
+    }
+
+    private void recordAccess(Statement statement) {
+        try {
+            hasOnlyPointAccess = hasOnlyPointAccess
+                    && statement
+                            .planner()
+                            .apply(resources.coordinator().getCatalog())
+                            .isPointAccess();
+        } catch (SqlException _) {
+            // The coordinator plans the statement again, and reports the error in its place in the transaction.
+            hasOnlyPointAccess = false;
+        }
     }
 
     /** Keeps the transaction open until the rows of {@code result} are closed. */
