@@ -64,7 +64,7 @@ public record DataflowLimits(
                 statementBytes,
                 joinRowCount / 4,
                 joinRowCount,
-                128,
+                16,
                 20_000,
                 Math.min(64L << 20, poolBytes / 13));
     }

@@ -346,6 +346,11 @@ public final class LiveTransaction implements AutoCloseable {
         return router.isStaged();
     }
 
+    /** Returns the only read of the first rows of a selection, if the transaction is small and has exactly one. */
+    public @Nullable CarriedRead findOnlyHint() {
+        return isSmall() ? workingSet.findOnlyHint() : null;
+    }
+
     public List<CarriedRead> getCarriedReads() {
         return workingSet.toReads();
     }

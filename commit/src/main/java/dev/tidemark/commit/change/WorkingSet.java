@@ -89,7 +89,7 @@ public final class WorkingSet {
     }
 
     /** Records the complete result of {@code spec}. */
-    void add(ReadSpec spec, List<Update> rows) {
+    public void add(ReadSpec spec, List<Update> rows) {
         Group group = groups.computeIfAbsent(removeKeys(spec), Group::new);
         Map<Bytes, List<Update>> rowsByKey = group.splitByKey(rows);
         for (Bytes key : getKeys(spec)) {
@@ -120,6 +120,23 @@ public final class WorkingSet {
     public void applyChanges(ReadSpec spec, List<Update> changes) {
         Objects.requireNonNull(groups.get(removeKeys(spec)))
                 .applyUpdates(UpdateCursor.of(changes), MemoryContext.UNTRACKED);
+    }
+
+    /** Returns the hint with its rows, or null unless there is exactly one and it is ordered by columns. */
+    @Nullable
+    CarriedRead findOnlyHint() {
+        Group found = null;
+        for (Group group : groups.values()) {
+            if (group.shape.reduction() instanceof ReadSpec.TopRows top && top.isHint()) {
+                if (found != null || top.projection() != null) {
+                    return null;
+                }
+                found = group;
+            }
+        }
+        return found == null
+                ? null
+                : new CarriedRead(found.shape, found.rowsByKey.getOrDefault(Bytes.EMPTY, List.of()));
     }
 
     /** Forgets the hints, so that the next evaluation reads current ones. */

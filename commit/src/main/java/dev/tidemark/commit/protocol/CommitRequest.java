@@ -46,8 +46,18 @@ public record CommitRequest(
      * @param carried reads with their rows, which the sequencer can bring up to date
      * @param live reads of dataflows that are still running on the gateway
      * @param validated reads of queries that only the gateway can evaluate again, so that a change to them is a mismatch
+     * @param head present if a carried read is of the first rows of a selection
      */
-    public record Reads(Folding folding, CarriedReads carried, List<ReadSpec> live, List<ReadSpec> validated) {
+    public record Reads(
+            Folding folding,
+            CarriedReads carried,
+            List<ReadSpec> live,
+            List<ReadSpec> validated,
+            @Nullable QueueHead head) {
+        public Reads(Folding folding, CarriedReads carried, List<ReadSpec> live, List<ReadSpec> validated) {
+            this(folding, carried, live, validated, null);
+        }
+
         /** Returns the specs of all reads that the statements depend on. */
         public List<ReadSpec> listDependencies() {
             List<ReadSpec> specs = new ArrayList<>(live);

@@ -20,6 +20,7 @@ import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.Program;
+import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -50,6 +51,7 @@ final class Folder {
     private final Tail tail;
     private final ContentionTracker contention;
     private final PlanRegistry plans;
+    private final QueueHeadCache heads;
 
     /**
      * The statements of a request at the end of the tail.
@@ -91,6 +93,7 @@ final class Folder {
     Folder(Tail tail, PlanRegistry plans, ContentionTracker contention) {
         this.tail = tail;
         this.plans = plans;
+        heads = new QueueHeadCache(tail);
         this.contention = contention;
     }
 
@@ -100,6 +103,7 @@ final class Folder {
         Catalog catalog = state.catalog();
         FoldBudgets budgets = FoldBudgets.create(request);
         try {
+            heads.addRefill(request, catalog);
             if (hasConflict(request.reads().validated(), request, catalog, budgets)) {
                 return null;
             }
@@ -198,6 +202,7 @@ final class Folder {
     private @Nullable Result reevaluateRequest(
             CommitRequest request, Catalog catalog, long timestamp, FoldBudgets budgets) {
         List<CarriedRead> reads = request.reads().carried().decode();
+        List<CarriedRead> headReads = replaceQueueHead(request, reads, catalog, timestamp, budgets);
         Map<ReadSpec, List<Update>> changesByRead = new IdentityHashMap<>(reads.size());
         long updateCount = 0;
         for (CarriedRead read : reads) {
@@ -212,6 +217,10 @@ final class Folder {
             updateCount += updates.size();
             changesByRead.put(spec, updates);
         }
+        if (!headReads.isEmpty()) {
+            // The changes of the replaced reads were not counted, and 0 would mean that the request is valid as it was.
+            updateCount = Math.max(updateCount, 1);
+        }
         if (updateCount == 0) {
             return Result.ofUnchanged(request);
         }
@@ -219,6 +228,10 @@ final class Folder {
         reads.forEach(read -> budgets.chargeRows(read.rows().size()));
         WorkingSet workingSet = WorkingSet.of(reads);
         changesByRead.forEach((spec, updates) -> workingSet.applyChanges(spec, Updates.accumulate(spec, updates)));
+        for (CarriedRead read : headReads) {
+            budgets.chargeRows(read.rows().size());
+            workingSet.add(read.spec(), read.rows());
+        }
         TailHost host = new TailHost(tail, catalog, budgets);
         try (LiveTransaction transaction = new LiveTransaction(host, catalog, timestamp, workingSet, true)) {
             for (CommitRequest.StatementRequest statement : request.statements()) {
@@ -238,6 +251,21 @@ final class Folder {
                             .noneMatch(end -> end.commitPoint() && end.endIndex() == effects.size());
             return isIncomplete ? null : new Result(effects, transaction.getError(), List.of(), updateCount);
         }
+    }
+
+    /** Removes those of {@code reads} that the cache of queue heads replaces, and returns their current counterparts. */
+    private List<CarriedRead> replaceQueueHead(
+            CommitRequest request, List<CarriedRead> reads, Catalog catalog, long timestamp, FoldBudgets budgets) {
+        QueueHead head = request.reads().head();
+        // A request without a conflict must commit even if it is too costly to evaluate, and a holder has none.
+        List<CarriedRead> current = head == null || head.isReserved()
+                ? null
+                : heads.findReads(head.hint(), catalog, timestamp - 1, budgets.scan());
+        if (head == null || current == null) {
+            return List.of();
+        }
+        reads.removeIf(read -> read.spec().equals(head.hint()) || read.spec().equals(head.prefix()));
+        return current;
     }
 
     private LiveStatement createStatement(

@@ -2,18 +2,27 @@ package dev.tidemark.commit.sequencer;
 
 import static dev.tidemark.commit.protocol.CommitRequest.ReservationRequest.MAX_TIMEOUT_MICROS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.TableChanges;
+import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.EncodedEffect;
+import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -37,6 +46,8 @@ final class Reservations {
 
     private final Map<Long, Reservation> active = new LinkedHashMap<>();
     private final Map<Integer, WideTurn> wideTurns = new HashMap<>();
+    private final Multiset<Integer> reservedTableIds = HashMultiset.create();
+    private final Queue<PendingCommit> resumable = new PriorityQueue<>(PendingCommit.RESUME_ORDER);
 
     boolean isEmpty() {
         return active.isEmpty();
@@ -47,19 +58,59 @@ final class Reservations {
                 && active.containsKey(request.reservation().ownerId());
     }
 
-    /** Returns whether a reservation of another transaction covers one of {@code effects} or a table of the request's stage. */
-    boolean shouldDefer(CommitRequest request, List<Effect> effects) {
+    /** Returns whether a reservation may cover one of {@code effects}, without decoding them. */
+    boolean mayCover(CommitRequest request, List<EncodedEffect> effects) {
+        if (active.isEmpty() || request.stage() != null) {
+            return !active.isEmpty();
+        }
+        for (EncodedEffect effect : effects) {
+            for (ChangeCursor changes = new ChangeCursor(effect.changes()); changes.advance(); ) {
+                if (reservedTableIds.contains(changes.getTableId())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Queues {@code commit} behind a reservation of another transaction, and returns whether there is one: it covers one of
+     * {@code effects} or a table of the request's stage, or its holder is refilling the request's queue head.
+     */
+    boolean tryDefer(PendingCommit commit, List<Effect> effects) {
+        CommitRequest request = commit.request();
         Reservation own = request.reservation() == null
                 ? null
                 : active.get(request.reservation().ownerId());
         for (Reservation reservation : active.values()) {
             boolean hasPriority = own == null || Reservation.AGE_ORDER.compare(reservation, own) < 0;
             if (hasPriority && reservation.covers(request, effects)) {
-                reservation.hasDeferred = true;
+                reservation.waiters.add(commit.withDeferredEffects(effects));
                 return true;
             }
         }
         return false;
+    }
+
+    /** Queues {@code commit} with those whose reservation has ended. */
+    void addResumable(PendingCommit commit) {
+        resumable.add(commit);
+    }
+
+    boolean hasResumable() {
+        return !resumable.isEmpty();
+    }
+
+    /** Returns the next commit whose reservation has ended, if any. */
+    @Nullable
+    PendingCommit pollResumable() {
+        return resumable.poll();
+    }
+
+    List<PendingCommit> listWaiters() {
+        List<PendingCommit> waiters = new ArrayList<>(resumable);
+        active.values().forEach(reservation -> waiters.addAll(reservation.waiters));
+        return waiters;
     }
 
     /** Grants the reservation that {@code request} asks for and returns 0, or returns how many microseconds to wait first. */
@@ -74,6 +125,7 @@ final class Reservations {
         }
         if (delayMicros == 0) {
             active.put(terms.ownerId(), reservation);
+            reservedTableIds.addAll(reservation.selectorsByTable.keySet());
             reservation.wideTableIds.forEach(tableId -> getWideTurn(tableId).start());
         }
         return delayMicros;
@@ -90,8 +142,8 @@ final class Reservations {
         return reservation != null;
     }
 
-    /** Ends the reservations that have timed out, and returns whether there were any. */
-    boolean expireReservations(long nowMicros) {
+    /** Ends the reservations that have timed out. */
+    void expireReservations(long nowMicros) {
         List<Reservation> expired = active.values().stream()
                 .filter(reservation -> reservation.expiryMicros <= nowMicros)
                 .toList();
@@ -99,12 +151,13 @@ final class Reservations {
             active.remove(reservation.ownerId);
             finish(reservation, nowMicros);
         }
-        return !expired.isEmpty();
     }
 
     private void finish(Reservation reservation, long nowMicros) {
         long usedMicros =
-                reservation.hasDeferred ? Math.min(nowMicros - reservation.grantMicros, MAX_TIMEOUT_MICROS) : 0;
+                reservation.waiters.isEmpty() ? 0 : Math.min(nowMicros - reservation.grantMicros, MAX_TIMEOUT_MICROS);
+        resumable.addAll(reservation.waiters);
+        reservation.selectorsByTable.keySet().forEach(reservedTableIds::remove);
         reservation.wideTableIds.forEach(tableId -> getWideTurn(tableId).finish(reservation.grantMicros, usedMicros));
     }
 
@@ -160,25 +213,41 @@ final class Reservations {
         private final long expiryMicros;
         private final Map<Integer, Predicate<Row>> selectorsByTable = new HashMap<>();
         private final Set<Integer> wideTableIds = new TreeSet<>();
-        private boolean hasDeferred;
+        private final List<PendingCommit> waiters = new ArrayList<>(0);
+        private final @Nullable ReadSpec headHint;
 
         Reservation(CommitRequest request, CommitRequest.ReservationRequest terms, long nowMicros) {
             ownerId = terms.ownerId();
             arrivalTimestamp = request.arrivalTimestamp();
             grantMicros = nowMicros;
+            headHint = request.reads().head() == null
+                    ? null
+                    : request.reads().head().hint();
             expiryMicros = nowMicros + Math.min(terms.timeoutMicros(), MAX_TIMEOUT_MICROS);
             for (ReadSpec spec : request.reads().listDependencies()) {
                 selectorsByTable.merge(spec.tableId(), FoldBudgets.compileReservedRead(spec), Predicate::or);
-                if (!(spec.condition() instanceof KeyCondition.Equal)) {
+                if (!(spec.condition() instanceof KeyCondition.Equal) && !isQueueHead(spec, request)) {
                     wideTableIds.add(spec.tableId());
                 }
             }
+        }
+
+        /** The prefix that a claim has read is a range of a few rows, unless it is the whole selection. */
+        private static boolean isQueueHead(ReadSpec spec, CommitRequest request) {
+            QueueHead head = request.reads().head();
+            return head != null
+                    && head.prefix().equals(spec)
+                    && !Objects.equals(spec.filter(), head.hint().filter());
         }
 
         boolean covers(CommitRequest request, List<Effect> effects) {
             CommitRequest.StageCommit stage = request.stage();
             if (stage != null) {
                 return !Collections.disjoint(stage.keyBounds().keySet(), selectorsByTable.keySet());
+            }
+            QueueHead head = request.reads().head();
+            if (head != null && !head.isReserved() && head.hint().equals(headHint)) {
+                return true;
             }
             return effects.stream().flatMap(effect -> effect.changes().stream()).anyMatch(this::covers);
         }

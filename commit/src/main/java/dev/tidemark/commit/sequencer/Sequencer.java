@@ -18,8 +18,8 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +33,8 @@ public final class Sequencer {
     private static final long HEARTBEAT_INTERVAL_MICROS = 50_000;
     private static final long CONTENTION_HALF_LIFE_MICROS = 10_000_000;
 
-    /** Deferred commits run before transactions that want the next reservation, and those run oldest first. */
-    private static final Comparator<Pending<CommitRequest>> RESUME_ORDER =
-            Comparator.comparingLong(pending -> pending.request().reservation() == null
-                    ? Long.MIN_VALUE
-                    : pending.request().arrivalTimestamp());
+    /** A long queue of waiters resumes in slices, so that other commits are ordered between them. */
+    private static final int MAX_RESUMED_COUNT = 16;
 
     private final SequencerClock clock;
     private final SequencerMetrics metrics;
@@ -50,8 +47,7 @@ public final class Sequencer {
     private final StageTurns turns;
     private final LockHistory locks;
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
-    private List<Pending<CommitRequest>> deferredCommits = new ArrayList<>();
-    private boolean reservationEnded;
+    private long commitRequestCount;
     private long lastBatchMicros;
     private long lastDecayMicros;
 
@@ -80,8 +76,11 @@ public final class Sequencer {
         switch (request) {
             case CommitRequest commit -> {
                 plans.registerAll(commit.plans());
-                orderCommit(new Pending<>(commit, recipient));
-                resumeDeferredCommits();
+                boolean isResuming = reservations.hasResumable();
+                orderCommit(new PendingCommit(commit, recipient, commitRequestCount++, List.of()), false);
+                if (!isResuming) {
+                    resumeDeferredCommits();
+                }
             }
             case SequencerRequest.AppendChunk chunk -> pendingChunks.add(new Pending<>(chunk, recipient));
             case SequencerRequest.Barrier barrier -> ledger.sendAfterCommit(recipient, appendBarrier(barrier));
@@ -94,15 +93,21 @@ public final class Sequencer {
         }
     }
 
-    /** Ends the reservations that have timed out. Call it every millisecond while {@link #hasReservations}. */
-    public void expireReservations() {
+    /**
+     * Ends the reservations that have timed out, and resumes some deferred commits. Call it every millisecond while
+     * {@link #hasReservations}, and again at once if it returns true.
+     */
+    public boolean expireReservations() {
         long nowMicros = clock.getMonotonicMicros();
-        reservationEnded |= !reservations.isEmpty() && reservations.expireReservations(nowMicros);
+        if (!reservations.isEmpty()) {
+            reservations.expireReservations(nowMicros);
+        }
         resumeDeferredCommits();
         if (nowMicros - lastDecayMicros >= CONTENTION_HALF_LIFE_MICROS) {
             lastDecayMicros = nowMicros;
             contention.halveCounts();
         }
+        return reservations.hasResumable();
     }
 
     /** Returns the next entry to append, if any. An entry takes at most one chunk, so that chunks never crowd out commits. */
@@ -118,7 +123,7 @@ public final class Sequencer {
     }
 
     public boolean hasReservations() {
-        return !reservations.isEmpty();
+        return !reservations.isEmpty() || reservations.hasResumable();
     }
 
     /** Returns whether a full entry is waiting, so that further requests should wait too. */
@@ -142,23 +147,24 @@ public final class Sequencer {
             batch.replies().forEach(reply -> recipients.add(reply.recipient()));
         }
         pendingChunks.forEach(pending -> recipients.add(pending.recipient()));
-        deferredCommits.forEach(pending -> recipients.add(pending.recipient()));
+        reservations.listWaiters().forEach(pending -> recipients.add(pending.recipient()));
         return recipients;
     }
 
-    private void orderCommit(Pending<CommitRequest> pending) {
+    private void orderCommit(PendingCommit pending, boolean isResumed) {
         CommitRequest request = pending.request();
         SequencerResponse response = checkPreconditions(request);
         if (response == null && mustWaitForTurn(request)) {
             response = createMismatch(false, StageTurns.RETRY_DELAY_MICROS);
         }
-        if (response == null) {
+        // A request that would only be deferred again is not folded.
+        boolean mayWait = isResumed || request.reads().head() != null;
+        if (response == null && !(mayWait && reservations.tryDefer(pending, pending.deferredEffects()))) {
             Folder.Result result = folder.foldRequest(request, ledger.getState(), ledger.getLastTimestamp() + 1);
-            response = result == null ? handleMismatch(request) : commitUnlessDeferred(request, result);
+            response = result == null ? handleMismatch(pending, isResumed) : commitUnlessDeferred(pending, result);
         }
         if (response == null) {
             metrics.deferrals().increment();
-            deferredCommits.add(pending);
             return;
         }
         if (!(response instanceof Mismatch mismatch && mismatch.reserved())) {
@@ -201,8 +207,10 @@ public final class Sequencer {
     }
 
     /** Returns null if the request must wait for a reservation to end. */
-    private @Nullable SequencerResponse commitUnlessDeferred(CommitRequest request, Folder.Result result) {
-        if (!reservations.isEmpty() && reservations.shouldDefer(request, result.decodeEffects())) {
+    private @Nullable SequencerResponse commitUnlessDeferred(PendingCommit pending, Folder.Result result) {
+        CommitRequest request = pending.request();
+        if (reservations.mayCover(request, result.effects())
+                && reservations.tryDefer(pending, result.decodeEffects())) {
             return null;
         }
         List<Long> timestamps = ledger.appendTransactions(request, result);
@@ -223,7 +231,8 @@ public final class Sequencer {
     }
 
     /** Returns null if the request must wait for its turn to reserve. */
-    private @Nullable SequencerResponse handleMismatch(CommitRequest request) {
+    private @Nullable SequencerResponse handleMismatch(PendingCommit pending, boolean isResumed) {
+        CommitRequest request = pending.request();
         CommitRequest.ReservationRequest terms = request.reservation();
         if (terms == null
                 || terms.timeoutMicros() == 0
@@ -232,9 +241,11 @@ public final class Sequencer {
             return createMismatch(false, 0);
         }
         // The commits that the previous reservation deferred go first, or consecutive reservations could starve them.
-        if (releaseReservation(request)
-                || reservations.shouldDefer(
-                        request, Folder.Result.ofUnchanged(request).decodeEffects())) {
+        if (releaseReservation(request) || (!isResumed && reservations.hasResumable())) {
+            reservations.addResumable(pending);
+            return null;
+        }
+        if (reservations.tryDefer(pending, Folder.Result.ofUnchanged(request).decodeEffects())) {
             return null;
         }
         long delayMicros = reservations.tryGrant(request, terms, clock.getMonotonicMicros());
@@ -243,19 +254,12 @@ public final class Sequencer {
     }
 
     private boolean releaseReservation(CommitRequest request) {
-        boolean released =
-                request.reservation() != null && reservations.releaseReservation(request, clock.getMonotonicMicros());
-        reservationEnded |= released;
-        return released;
+        return request.reservation() != null && reservations.releaseReservation(request, clock.getMonotonicMicros());
     }
 
     private void resumeDeferredCommits() {
-        while (reservationEnded) {
-            reservationEnded = false;
-            List<Pending<CommitRequest>> commits = deferredCommits;
-            deferredCommits = new ArrayList<>();
-            commits.sort(RESUME_ORDER);
-            commits.forEach(this::orderCommit);
+        for (int count = 0; count < MAX_RESUMED_COUNT && reservations.hasResumable(); count++) {
+            orderCommit(Objects.requireNonNull(reservations.pollResumable()), true);
         }
     }
 

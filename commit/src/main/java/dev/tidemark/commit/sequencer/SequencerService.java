@@ -206,7 +206,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         epoch = current;
         while (leadingTerm == term && !current.failed().get()) {
             boolean hasOrdered = orderSubmissions(sequencer);
-            sequencer.expireReservations();
+            hasOrdered |= sequencer.expireReservations();
             if (!appendBatch(current) && !hasOrdered) {
                 LockSupport.parkNanos(sequencer.hasReservations() ? RESERVATION_PARK_NANOS : IDLE_PARK_NANOS);
             }

@@ -7,6 +7,7 @@ import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
+import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
@@ -41,6 +42,7 @@ final class CommitRound {
     private boolean hasCaughtUp;
     private long catchUpStartNanos;
     private int mismatchCount;
+    private boolean holdsReservation;
 
     /** The catalog that takes effect with the round, and the digest of the DDL statement that made it. */
     record CatalogChange(Catalog catalog, long digest) {}
@@ -144,12 +146,14 @@ final class CommitRound {
 
     /** Returns the result, or null after catching up for another attempt. */
     private @Nullable RoundResult attemptCommit() {
+        QueueHead head = QueueHeadReader.describeHead(live, state.getSource(), holdsReservation);
         CommitRequest request = RequestBuilder.build(
                 workspace,
                 state.getArrivalTimestamp(),
                 outcomes.signBoundaries(),
                 newCatalog,
-                chooseReservation(),
+                chooseReservation(head != null),
+                head,
                 this::needsUpload);
         state.setPhase(Progress.Phase.COMMITTING);
         state.countAttempt();
@@ -177,10 +181,10 @@ final class CommitRound {
         return services.sentPlans().add(digest) || mismatchCount > 0 || !live.isSmall();
     }
 
-    /** A small transaction is normally folded, so it reserves only after a second mismatch. */
-    private CommitRequest.@Nullable ReservationRequest chooseReservation() {
+    /** A small transaction is normally folded, so it reserves only after a second mismatch, or to refill a queue head. */
+    private CommitRequest.@Nullable ReservationRequest chooseReservation(boolean readsQueueHead) {
         boolean expectsFolding = live.isSmall() || RequestBuilder.isLinear(live);
-        return expectsFolding && mismatchCount == 0
+        return expectsFolding && mismatchCount == 0 && !readsQueueHead
                 ? null
                 : reservations.createRequest(services.platform().getNanos() - catchUpStartNanos);
     }
@@ -188,7 +192,8 @@ final class CommitRound {
     private void catchUp(SequencerResponse.Mismatch mismatch) {
         state.setPhase(Progress.Phase.CATCHING_UP);
         reservations.recordMismatch(mismatch);
-        if (mismatch.reserved()) {
+        holdsReservation = mismatch.reserved();
+        if (holdsReservation) {
             state.countReservation();
         }
         if (++mismatchCount > MAX_MISMATCH_COUNT || reservations.isExhausted()) {

@@ -15,6 +15,7 @@ import dev.tidemark.commit.protocol.CommitRequest.Selection;
 import dev.tidemark.commit.protocol.CommitRequest.StatementRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.Program;
+import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
@@ -39,6 +40,7 @@ final class RequestBuilder {
             List<Boundary> boundaries,
             @Nullable Catalog newCatalog,
             CommitRequest.@Nullable ReservationRequest reservation,
+            @Nullable QueueHead head,
             Predicate<PlanDigest> needsUpload) {
         LiveTransaction live = workspace.getLive();
         List<@Nullable Selection> selections = findSelections(live);
@@ -68,7 +70,7 @@ final class RequestBuilder {
                 live.getTimestamp(),
                 live.getCatalog().version(),
                 arrivalTimestamp,
-                describeReads(workspace, folding),
+                describeReads(workspace, folding, head),
                 statements,
                 plans.isEmpty() ? Map.of() : plans,
                 live.getError(),
@@ -101,12 +103,16 @@ final class RequestBuilder {
         return live.isStaged() && isLinear(live) ? Folding.LINEAR : Folding.NONE;
     }
 
-    private static CommitRequest.Reads describeReads(Workspace workspace, Folding folding) {
+    private static CommitRequest.Reads describeReads(Workspace workspace, Folding folding, @Nullable QueueHead head) {
         LiveTransaction live = workspace.getLive();
         List<ReadSpec> validated = live.listStreamedReads();
         if (live.isSmall()) {
             return new CommitRequest.Reads(
-                    folding, CarriedReads.encode(live.getCarriedReads(), live.getCatalog()), List.of(), validated);
+                    folding,
+                    CarriedReads.encode(live.getCarriedReads(), live.getCatalog()),
+                    List.of(),
+                    validated,
+                    head);
         }
 
         return new CommitRequest.Reads(

@@ -1,0 +1,125 @@
+package dev.tidemark.commit.sequencer;
+
+import dev.tidemark.commit.change.CarriedRead;
+import dev.tidemark.commit.change.TooLargeException;
+import dev.tidemark.commit.change.Updates;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.QueueHead;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.WorkBudget;
+import dev.tidemark.dataflow.operator.OrderedPrefix;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first rows of contended selections, kept current from the tail.
+ *
+ * <p>With N concurrent claims of one queue, each needs a row about N positions past the first one of its snapshot. Carrying that
+ * many, and applying the N claims before it, would cost every claim O(N). Here each change is applied once, for all of them.
+ */
+final class QueueHeadCache {
+    private static final int MAX_ENTRY_COUNT = 16;
+    private static final int MAX_ENTRY_BYTES = 512 << 10;
+    private static final int ROW_OVERHEAD_BYTES = 128;
+
+    private final Tail tail;
+
+    /** By {@link QueueHead#hint}. The least recently used comes first. */
+    private final LinkedHashMap<ReadSpec, Entry> entries = new LinkedHashMap<>();
+
+    QueueHeadCache(Tail tail) {
+        this.tail = tail;
+    }
+
+    /** Keeps the refill of {@code request}, if it has one. {@code catalog} must be that of the request. */
+    void addRefill(CommitRequest request, Catalog catalog) {
+        QueueHead head = request.reads().head();
+        if (head == null || !(head.refill() instanceof QueueHead.Refill(int limit, List<Row> rows))) {
+            return;
+        }
+        Entry entry =
+                new Entry(OrderedPrefix.ofResult(head.createRefillRead(limit), rows), catalog, request.readTimestamp());
+        entries.remove(head.hint());
+        if (entry.byteCount <= MAX_ENTRY_BYTES) {
+            entries.putLast(head.hint(), entry);
+        }
+        if (entries.size() > MAX_ENTRY_COUNT) {
+            entries.pollFirstEntry();
+        }
+    }
+
+    /**
+     * Returns {@code hint} and the read of the prefix that it spans, with their rows at {@code lastTimestamp}, which is the end of
+     * the tail. Returns null if too few rows are known.
+     */
+    @Nullable
+    List<CarriedRead> findReads(ReadSpec hint, Catalog catalog, long lastTimestamp, WorkBudget scanBudget) {
+        Entry entry = entries.remove(hint);
+        if (entry == null || entry.catalogVersion != catalog.version() || !entry.advance(lastTimestamp, scanBudget)) {
+            return null;
+        }
+        long limit = OrderedPrefix.getReduction(hint).limit();
+        if (entry.rows.size() < limit && !entry.isWholeSelection) {
+            return null;
+        }
+        entries.putLast(hint, entry);
+        OrderedPrefix prefix =
+                OrderedPrefix.ofResult(hint, entry.rows.stream().limit(limit).toList());
+        List<Update> rows =
+                prefix.rows().stream().map(row -> new Update(row, 1)).toList();
+        return List.of(new CarriedRead(hint, rows), new CarriedRead(prefix.createRead(entry.table), rows));
+    }
+
+    private final class Entry {
+        private final TableDefinition table;
+        private final long catalogVersion;
+        private final ReadSpec read;
+        private final boolean isWholeSelection;
+
+        /** The result of {@link #read} at {@link #timestamp}. */
+        private final TreeSet<Row> rows;
+
+        private long timestamp;
+        private long byteCount;
+
+        Entry(OrderedPrefix prefix, Catalog catalog, long timestamp) {
+            table = catalog.getTable(prefix.topRowsRead().tableId());
+            catalogVersion = catalog.version();
+            read = prefix.createRead(table);
+            isWholeSelection = prefix.last() == null;
+            rows = new TreeSet<>(new RowOrder(
+                    OrderedPrefix.getReduction(prefix.topRowsRead()).order()));
+            prefix.rows().forEach(row -> applyUpdate(new Update(row, 1)));
+            this.timestamp = timestamp;
+        }
+
+        /** Returns false if the entry must be discarded. */
+        boolean advance(long lastTimestamp, WorkBudget scanBudget) {
+            List<Update> updates;
+            try {
+                updates = Updates.consolidate(tail.selectUpdates(read, table, timestamp, scanBudget));
+            } catch (TooLargeException _) {
+                return false;
+            }
+            updates.stream().filter(update -> update.diff() < 0).forEach(this::applyUpdate);
+            updates.stream().filter(update -> update.diff() > 0).forEach(this::applyUpdate);
+            timestamp = lastTimestamp;
+            return byteCount <= MAX_ENTRY_BYTES;
+        }
+
+        private void applyUpdate(Update update) {
+            boolean isApplied = update.diff() > 0 ? rows.add(update.row()) : rows.remove(update.row());
+            if (!isApplied) {
+                throw new IllegalStateException("an update of table " + table.id() + " contradicts its cached rows");
+            }
+            byteCount += update.diff() * (ROW_OVERHEAD_BYTES + update.row().getEncoded().length);
+        }
+    }
+}
