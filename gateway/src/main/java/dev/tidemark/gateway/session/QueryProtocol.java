@@ -24,7 +24,6 @@ import dev.tidemark.sql.statement.Planner;
 import dev.tidemark.sql.syntax.SessionCommand;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the messages that create, describe, run and close statements: simple Query and the extended protocol. */
@@ -143,10 +142,14 @@ final class QueryProtocol {
         StatementContext context = new StatementContext(
                 parameters,
                 SessionActivity.getNowMicros(),
-                ThreadLocalRandom.current().nextLong(),
+                executor.drawSeed(),
                 resources.settings().captureValues());
-        Evaluator arguments = ExpressionCompiler.compile(
-                new Expression.Tuple(planner.bindArguments(execute, named.getParameterTypes()), SqlType.RECORD));
+        Evaluator arguments = ExpressionCompiler.compile(new Expression.Tuple(
+                planner.bindArguments(
+                        execute,
+                        named.getParameterTypes(),
+                        resources.coordinator().getCatalog()),
+                SqlType.RECORD));
         Row values = (Row) Objects.requireNonNull(arguments.evaluate(Row.EMPTY, context));
         return new Portal(named, values, formats, measureInput(values, inputBytes + statement.getRetainedBytes()));
     }

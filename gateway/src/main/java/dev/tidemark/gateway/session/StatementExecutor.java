@@ -34,7 +34,6 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the statement of a portal. Its result is sent at once, or when the transaction state machine has run it. */
@@ -48,6 +47,7 @@ final class StatementExecutor {
     private final StatementPreparer preparer;
     private final ResultWriter results;
     private final CommandExecutor commands;
+    private final StatementSeeds seeds = new StatementSeeds();
     private final CursorStore cursors;
 
     /** Where a statement is in its pipeline. */
@@ -124,8 +124,8 @@ final class StatementExecutor {
         if (compiled.localQuery() != null || !compiled.settingChanges().isEmpty()) {
             machine.answerQueue();
         }
-        StatementContext context = new StatementContext(
-                portal.getParameters(), startMicros, ThreadLocalRandom.current().nextLong(), settings.captureValues());
+        StatementContext context =
+                new StatementContext(portal.getParameters(), startMicros, drawSeed(), settings.captureValues());
         ZoneId zone = getZone();
         ResultReceiver sender = (result, _) -> results.sendResult(portal, result, maxRowCount, zone);
         switch (compiled.getAction()) {
@@ -361,6 +361,10 @@ final class StatementExecutor {
             throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "the timestamp must not be null");
         }
         return timestamp;
+    }
+
+    long drawSeed() {
+        return seeds.drawSeed();
     }
 
     private ZoneId getZone() {

@@ -171,11 +171,13 @@ public final class BindContext {
 
     /** Converts {@code expressions} to their common type. {@code construct}, such as CASE, is for the error. */
     List<Expression> unifyTypes(String construct, List<? extends Expression> expressions) {
-        SqlType type = Functions.findCommonType(
-                construct,
-                expressions.stream()
-                        .map(expression -> refreshType(expression).type())
-                        .toList());
+        SqlType type = Functions.retainLength(
+                Functions.findCommonType(
+                        construct,
+                        expressions.stream()
+                                .map(expression -> refreshType(expression).type())
+                                .toList()),
+                expressions);
         return Relations.mapAll(
                 expressions,
                 expression -> functions.castExpression(refreshType(expression), type, CastContext.IMPLICIT));

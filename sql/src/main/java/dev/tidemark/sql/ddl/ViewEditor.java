@@ -8,8 +8,11 @@ import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.ObjectIdentifiers;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.syntax.Definition;
 import java.util.List;
 
@@ -31,6 +34,12 @@ final class ViewEditor {
         Binder binder = new Binder(context);
         BoundQuery query = binder.bindDefinitionQuery(create.query(), create.columnNames());
         Plan plan = binder.planView(query, create.materialized());
+        Plans.visitExpressions(plan, expression -> {
+            if (Expressions.containsNode(expression, ObjectIdentifiers::isRelationLookUp)) {
+                // It would not know the relations that are created, renamed or dropped later.
+                throw SqlException.createUnsupported("a view that casts a column to regclass");
+            }
+        });
         ViewDefinition view = new ViewDefinition(
                 id,
                 create.name().name(),

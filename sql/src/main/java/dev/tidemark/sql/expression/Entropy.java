@@ -9,6 +9,7 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.KeyCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -27,6 +28,10 @@ public record Entropy(int callSite, @Nullable Expression rowNumber, List<Express
 
     /** The argument of a volatile function that has no call site yet, and cannot be evaluated. */
     public static final Expression UNSEEDED = new Expression.Call(FUNCTION, List.of(), SqlType.BYTEA);
+
+    /** With the seed alone, two of four billion statements would be likely to draw the same values. */
+    private static final Expression STATEMENT_KEY =
+            new Expression.Tuple(List.of(Intrinsics.STATEMENT_SEED, Intrinsics.NOW), SqlType.RECORD);
 
     private static final int CALL_SITE_INDEX = 1;
     private static final int ROW_NUMBER_INDEX = 2;
@@ -59,8 +64,8 @@ public record Entropy(int callSite, @Nullable Expression rowNumber, List<Express
     }
 
     public Expression toExpression() {
-        List<Expression> inputs = new ArrayList<>(
-                List.of(Intrinsics.STATEMENT_SEED, new Expression.Constant((long) callSite, SqlType.INT4)));
+        List<Expression> inputs =
+                new ArrayList<>(List.of(STATEMENT_KEY, new Expression.Constant((long) callSite, SqlType.INT4)));
         if (rowNumber != null) {
             inputs.add(rowNumber);
         }
@@ -84,9 +89,11 @@ public record Entropy(int callSite, @Nullable Expression rowNumber, List<Express
 
     /** Hashes the key, because a group key may be evaluated for any of its equal values. */
     private static byte[] hashInputs(Row inputs) {
-        return Hashing.murmur3_128()
-                .hashBytes(KeyCodec.encodeRow(inputs).getArray())
-                .asBytes();
+        return Arrays.copyOf(
+                Hashing.sha256()
+                        .hashBytes(KeyCodec.encodeRow(inputs).getArray())
+                        .asBytes(),
+                2 * Long.BYTES);
     }
 
     /** Adds the rank of the call to a random origin. Ranks that could coincide get different origins. */

@@ -102,14 +102,9 @@ public final class Functions {
     /** {@code arguments} is empty for {@code count(*)}. */
     public ResolvedCall resolveAggregate(String name, List<Expression> arguments) {
         ResolvedCall call = resolveOverload(Aggregates.getSignatures(name), name, arguments);
-        // The length of a char(n) is what pads its values.
-        List<SqlType> types = call.types().stream()
-                .map(type -> type.kind() == TypeKind.BPCHAR && type.isArray()
-                        ? arguments.getFirst().type().toArrayType()
-                        : type.kind() == TypeKind.BPCHAR ? arguments.getFirst().type() : type)
-                .toList();
+
         return new ResolvedCall(
-                Aggregates.getFunctionName(call.function()), call.arguments(), types, call.columnNames());
+                Aggregates.getFunctionName(call.function()), call.arguments(), call.types(), call.columnNames());
     }
 
     public ResolvedCall resolveSetFunction(String name, List<Expression> arguments) {
@@ -174,6 +169,23 @@ public final class Functions {
         return types.stream().allMatch(types.getFirst()::equals) ? types.getFirst() : common;
     }
 
+    /** The length of a {@code char(n)} is what pads its values, so a result of that type keeps the length that all of its sources have. */
+    public static SqlType retainLength(SqlType type, List<? extends Expression> operands) {
+        if (type.kind() != TypeKind.BPCHAR) {
+            return type;
+        }
+        List<SqlType> sources = operands.stream()
+                .filter(operand -> !(operand instanceof Expression.Constant constant && constant.value() == null))
+                .map(operand -> operand.type().toElementType())
+                .filter(source -> TypeCategory.getCategory(source) != TypeCategory.NUMBER)
+                .distinct()
+                .toList();
+        if (sources.size() != 1 || sources.getFirst().kind() != TypeKind.BPCHAR) {
+            return type;
+        }
+        return type.isArray() ? sources.getFirst().toArrayType() : sources.getFirst();
+    }
+
     static List<SqlType> getPlainTypes(List<Expression> expressions) {
         return expressions.stream()
                 .map(expression -> expression.type().withoutModifiers())
@@ -225,6 +237,11 @@ public final class Functions {
             bound.set(bound.size() - 1, new Expression.Constant("UTC", SqlType.TEXT));
         }
         return new ResolvedCall(
-                signature.identifier(), List.copyOf(bound), candidate.getResultTypes(), signature.resultNames());
+                signature.identifier(),
+                List.copyOf(bound),
+                candidate.getResultTypes().stream()
+                        .map(type -> retainLength(type, arguments))
+                        .toList(),
+                signature.resultNames());
     }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Casts to {@code regclass} and the other types whose values pair an OID with a name. A plan belongs to one catalog
  * version, so such a cast carries the pairs as a constant, and needs no catalog when it runs.
  */
-final class ObjectIdentifiers {
+public final class ObjectIdentifiers {
     static final Set<TypeKind> KINDS =
             EnumSet.of(TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGPROC, TypeKind.REGNAMESPACE);
 
@@ -40,6 +40,13 @@ final class ObjectIdentifiers {
 
     static void defineAll(FunctionRegistry registry) {
         registry.defineCompiler(LOOK_UP + ":oid", (call, arguments) -> compileLookUp(call, arguments[0]));
+    }
+
+    /** Returns whether {@code node} carries the names of the relations of one catalog version. */
+    public static boolean isRelationLookUp(Expression node) {
+        return node instanceof Expression.Call call
+                && call.function().equals(LOOK_UP)
+                && call.type().kind() == TypeKind.REGCLASS;
     }
 
     static boolean isIdentifierType(SqlType type) {

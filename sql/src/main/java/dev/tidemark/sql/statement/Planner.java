@@ -48,7 +48,8 @@ public final class Planner {
     }
 
     /** Returns the arguments of EXECUTE as expressions of {@code parameterTypes} that read no columns. */
-    public List<Expression> bindArguments(SessionCommand.Execute execute, List<SqlType> parameterTypes) {
+    public List<Expression> bindArguments(
+            SessionCommand.Execute execute, List<SqlType> parameterTypes, Catalog catalog) {
         if (execute.arguments().size() != parameterTypes.size()) {
             throw SqlError.of(
                             SqlState.SYNTAX_ERROR,
@@ -57,7 +58,7 @@ public final class Planner {
                             + execute.arguments().size() + ".")
                     .toException();
         }
-        Binder binder = new Binder(new BindContext(Catalog.INITIAL, systemCatalog, List.of()));
+        Binder binder = new Binder(new BindContext(catalog, systemCatalog, List.of()));
         return IntStream.range(0, parameterTypes.size())
                 .mapToObj(index ->
                         binder.bindScalar(execute.arguments().get(index), parameterTypes.get(index), "EXECUTE"))

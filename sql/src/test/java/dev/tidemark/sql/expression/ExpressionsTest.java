@@ -59,7 +59,8 @@ class ExpressionsTest {
                         evaluate(first, 1L),
                         evaluate(first, 2L),
                         evaluate(second, 1L),
-                        ExpressionCompiler.compile(first).evaluate(Row.of(1L), StatementContext.EMPTY)))
+                        ExpressionCompiler.compile(first)
+                                .evaluate(Row.of(1L), new StatementContext(Row.EMPTY, 0, 0, Map.of()))))
                 .doesNotHaveDuplicates();
     }
 

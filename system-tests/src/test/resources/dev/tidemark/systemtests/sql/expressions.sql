@@ -145,3 +145,4 @@ SELECT n, doc -> n, doc ->> n FROM generate_series(-7, 6) n, (SELECT '[1, "a\n" 
 SELECT 'ᲀ' ~* 'ᲀ', 'B' ~* '^[a-c]$', 'B' ~* '[^a-c]', 'É' ~* '[[:lower:]]', ']' ~ '[]a]', regexp_match('a,b,c', '^(.*?),(.*)$')
 SELECT set_config('TimeZone', 'Asia/Shanghai', true); SELECT extract(epoch FROM timestamptz '2024-06-01 12:00 CST'), extract(epoch FROM timestamp '2024-06-01' AT TIME ZONE 'CST')
 SELECT set_config('TimeZone', 'Asia/Dubai', true); SELECT to_char(timestamptz '2024-06-01', 'TZ')
+SELECT unnest(ARRAY[k]), (ARRAY[k])[1], lag(k) OVER (ORDER BY k), CASE WHEN k > 'a' THEN k END, array_append(ARRAY[k], 'toolong') IS NULL FROM (VALUES ('a'::char(3)), ('b'::char(3))) v (k)

@@ -198,3 +198,4 @@ SELECT json_object_keys('{}')
 SELECT json_strip_nulls('{}')
 SELECT json_array_elements_text('[]')
 SELECT jsonb_set_lax('{}', '{a}', NULL)
+CREATE VIEW relation_names AS SELECT oid::regclass::text FROM pg_class
