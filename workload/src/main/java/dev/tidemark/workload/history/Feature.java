@@ -4,8 +4,6 @@ package dev.tidemark.workload.history;
 enum Feature {
     COPY,
     TRUNCATE,
-    /** In split pipelines, blind writes can be followed by a write that is large enough to be staged. */
-    STAGED_AFTER_BLIND,
     /** Columns and constraints of {@code history_docks} change while sessions write to it. */
     ALTER_TABLE,
     SUBSCRIBE,

@@ -3,10 +3,12 @@ package dev.tidemark.workload.history;
 import dev.tidemark.workload.client.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** One request of a history session, divided into the transactions that the documented rules make of it. */
 record Operation(Kind kind, List<Transaction> transactions) {
     static final String SWEEP_RETURNING_CLAUSE = " RETURNING age AS swept_age";
+    private static final Pattern ALTERED_COLUMN_RETURNING = Pattern.compile(" RETURNING (extra|gate|door)$");
 
     /** The ways of sending transactions. */
     enum Kind {
@@ -72,12 +74,13 @@ record Operation(Kind kind, List<Transaction> transactions) {
         return transactions.size() - (transactions.getLast().type() == Transaction.Type.READ_ONLY ? 1 : 0);
     }
 
-    /** The rows that a staged write returns, and the results of writes that a savepoint undoes, are not retained. */
+    /** A resubmission cannot return rows of a staged write, results that a savepoint undid, or a column that is gone. */
     boolean mayHaveUnrecordedResults() {
         return getStatements().stream()
                 .anyMatch(statement -> statement.text().endsWith(SWEEP_RETURNING_CLAUSE)
                         || statement.text().startsWith("ROLLBACK TO")
-                        || Statements.isRecoverable(statement));
+                        || Statements.isRecoverable(statement)
+                        || ALTERED_COLUMN_RETURNING.matcher(statement.text()).find());
     }
 
     Operation replaceStatements(int transactionIndex, List<Sql> statements) {

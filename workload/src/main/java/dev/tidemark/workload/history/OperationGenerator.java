@@ -40,7 +40,7 @@ final class OperationGenerator {
         }
         int percentile = random.nextInt(100);
         if (percentile < 45) {
-            return Operation.of(Kind.SINGLE_WRITE, Type.DEPENDENT, List.of(drawDependentWrite(true)));
+            return Operation.of(Kind.SINGLE_WRITE, Type.DEPENDENT, List.of(drawDependentWrite()));
         } else if (percentile < 55) {
             return drawOperation(Kind.SINGLE_WRITE, Type.BLIND, StatementShapes.BLIND_WRITES, 1);
         } else if (percentile < 78) {
@@ -67,7 +67,7 @@ final class OperationGenerator {
     }
 
     /**
-     * Draws a sweep, alone, between two small writes, or inside BEGIN. Only those for atomic mode have a RETURNING
+     * Draws a sweep, alone, after blind writes, between two small writes, or inside BEGIN. Only those for atomic mode have a RETURNING
      * clause, because the result rows of a staged statement are not retained for a resubmission.
      */
     Operation drawSweep(boolean atomicMode) {
@@ -78,16 +78,20 @@ final class OperationGenerator {
         statements.add(
                 statements.size() / 2,
                 returnsRows ? new Sql(sweep.text() + Operation.SWEEP_RETURNING_CLAUSE, sweep.parameters()) : sweep);
-        return atomicMode
-                ? Operation.of(
-                        drawFeature(Feature.INTERACTIVE, 5) ? Kind.INTERACTIVE_COMMIT : Kind.SWEEP,
-                        Type.DEPENDENT,
-                        statements)
-                : new Operation(
-                        Kind.SWEEP,
-                        statements.stream()
-                                .map(statement -> Transaction.of(Type.DEPENDENT, statement))
-                                .toList());
+        if (atomicMode) {
+            return Operation.of(
+                    drawFeature(Feature.INTERACTIVE, 5) ? Kind.INTERACTIVE_COMMIT : Kind.SWEEP,
+                    Type.DEPENDENT,
+                    statements);
+        }
+        List<Transaction> transactions = new ArrayList<>();
+        statements.forEach(statement -> transactions.add(Transaction.of(Type.DEPENDENT, statement)));
+        if (random.nextInt(3) == 0) {
+            List<Sql> blindWrites = drawBlindWrites();
+            blindWrites.addAll(drawStatements(StatementShapes.BLIND_BULK_WRITES, random.nextInt(2)));
+            transactions.add(statements.size() / 2, new Transaction(Type.BLIND, blindWrites));
+        }
+        return new Operation(Kind.SWEEP, transactions);
     }
 
     private Operation drawOperation(Kind kind, Type type, List<StatementShape> shapes, int statementCount) {
@@ -103,8 +107,7 @@ final class OperationGenerator {
                     return new Operation(Kind.SPLIT_PIPELINE, transactions);
                 }
             }
-            transactions.add(
-                    Transaction.of(Type.DEPENDENT, drawDependentWrite(features.contains(Feature.STAGED_AFTER_BLIND))));
+            transactions.add(Transaction.of(Type.DEPENDENT, drawDependentWrite()));
         }
         if (random.nextInt(3) == 0) {
             transactions.add(new Transaction(Type.READ_ONLY, drawStatements(StatementShapes.READS, 1)));
@@ -123,7 +126,7 @@ final class OperationGenerator {
             if (random.nextInt(3) == 0) {
                 statements.addAll(drawBlindWrites());
             }
-            statements.add(drawDependentWrite(true));
+            statements.add(drawDependentWrite());
             statements.addAll(drawStatements(StatementShapes.READS, random.nextInt(writesPerRead) == 0 ? 1 : 0));
         }
         return statements;
@@ -188,14 +191,13 @@ final class OperationGenerator {
         return CopyStatements.drawCopy(random.nextInt(1, 30), random);
     }
 
-    /** Only a TRUNCATE can be large enough to be staged. */
-    private Sql drawDependentWrite(boolean mayBeStaged) {
+    private Sql drawDependentWrite() {
         int percentile = random.nextInt(100);
         List<StatementShape> shapes = percentile < 15
                 ? StatementShapes.GUARDED_WRITES
                 : percentile < 25 ? StatementShapes.DOCK_WRITES : StatementShapes.DEPENDENT_WRITES;
         return StatementShape.drawStatement(
-                mayBeStaged && drawFeature(Feature.TRUNCATE, 200) ? StatementShapes.TRUNCATES : shapes, random);
+                drawFeature(Feature.TRUNCATE, 200) ? StatementShapes.TRUNCATES : shapes, random);
     }
 
     private int drawPipelineLength() {

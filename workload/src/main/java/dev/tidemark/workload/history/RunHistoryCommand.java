@@ -77,9 +77,8 @@ public final class RunHistoryCommand implements Callable<Integer> {
             paramLabel = "FEATURE",
             split = ",",
             description =
-                    "Parts of the load to leave out: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}). With --url, FLUSH and OTHER_USER are left out, because they cannot authenticate.")
-    Set<Feature> omittedFeatures =
-            EnumSet.of(Feature.STAGED_AFTER_BLIND, Feature.RESUBMITTED_DDL, Feature.LATE_RESUBMISSION);
+                    "Parts of the load to leave out: ${COMPLETION-CANDIDATES}. With --url, FLUSH and OTHER_USER are left out, because they cannot authenticate.")
+    Set<Feature> omittedFeatures = EnumSet.noneOf(Feature.class);
 
     @Option(
             names = "--duration",

@@ -18,6 +18,10 @@ final class StatementShapes {
             of(1, "INSERT INTO history_jobs VALUES ({flag}, {digit}, NULL)"),
             of(1, "INSERT INTO history_accounts VALUES ({account}, {group}, {amount}, {code}, {note})"));
 
+    /** Rows that a sweep in the same pipeline must see. */
+    static final List<StatementShape> BLIND_BULK_WRITES =
+            List.of(of(1, "INSERT INTO history_bulk VALUES ({unusedFlag}, {account}, {age}, 'blind')"));
+
     static final List<StatementShape> FAILING_WRITES = List.of(
             of(1, "INSERT INTO history_audit VALUES ({account}, NULL)"),
             of(1, "INSERT INTO history_numbers VALUES ({account})"));
