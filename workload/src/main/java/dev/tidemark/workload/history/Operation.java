@@ -74,12 +74,10 @@ record Operation(Kind kind, List<Transaction> transactions) {
         return transactions.size() - (transactions.getLast().type() == Transaction.Type.READ_ONLY ? 1 : 0);
     }
 
-    /** A resubmission cannot return rows of a staged write, results that a savepoint undid, or a column that is gone. */
+    /** A resubmission cannot return rows of a staged write, or of a column that is gone. */
     boolean mayHaveUnrecordedResults() {
         return getStatements().stream()
                 .anyMatch(statement -> statement.text().endsWith(SWEEP_RETURNING_CLAUSE)
-                        || statement.text().startsWith("ROLLBACK TO")
-                        || Statements.isRecoverable(statement)
                         || ALTERED_COLUMN_RETURNING.matcher(statement.text()).find());
     }
 
