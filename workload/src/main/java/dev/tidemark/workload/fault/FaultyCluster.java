@@ -183,7 +183,9 @@ public final class FaultyCluster implements AutoCloseable {
                 yield syscalls::clearFault;
             }
             case CLOCK_JUMP -> {
-                syscalls.shiftClock(node.requirePid(), (random.nextBoolean() ? 1 : -1) * random.nextLong(1, 600));
+                long offsetSeconds = (random.nextBoolean() ? 1 : -1) * random.nextLong(1, 600);
+                System.err.println("node " + node.id() + ": clock offset " + offsetSeconds + " s");
+                syscalls.shiftClock(node.requirePid(), offsetSeconds);
                 yield syscalls::clearFault;
             }
             case MEMBERSHIP -> {

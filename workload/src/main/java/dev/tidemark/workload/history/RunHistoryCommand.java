@@ -50,6 +50,7 @@ import picocli.CommandLine.Option;
 public final class RunHistoryCommand implements Callable<Integer> {
     private static final int PROGRESS_INTERVAL_SECONDS = 5;
     private static final int MIN_RETENTION_SECONDS = 20;
+    private static final int LONG_FAULT_RETENTION_SECONDS = 40;
 
     @ArgGroup(multiplicity = "1")
     Target target = new Target();
@@ -69,8 +70,9 @@ public final class RunHistoryCommand implements Callable<Integer> {
             names = "--retention",
             paramLabel = "SECONDS",
             description =
-                    "With a long_* fault, which outlasts it: the retention of outcomes and of history (default: ${DEFAULT-VALUE}).")
-    int retentionSeconds = 40;
+                    "With --data-dir: the retention of outcomes and of history, which the long_* faults outlast (default: 40 with those, else the server's).")
+    @Nullable
+    Integer retentionSeconds;
 
     @Option(
             names = "--without",
@@ -121,14 +123,15 @@ public final class RunHistoryCommand implements Callable<Integer> {
                 durationSeconds > 0 && sessionCount > 0 && ratePerSecond > 0 && replicaCount > 0,
                 "--duration, --sessions, --rate and --replicas must be positive");
         checkArgument(
-                retentionSeconds >= MIN_RETENTION_SECONDS,
+                retentionSeconds == null || retentionSeconds >= MIN_RETENTION_SECONDS,
                 "--retention must be at least %s, but is %s",
                 MIN_RETENTION_SECONDS,
                 retentionSeconds);
         Set<Feature> features = Sets.complementOf(omittedFeatures, Feature.class);
         if (target.url != null) {
             checkArgument(
-                    faultNames == null, "--faults needs --data-dir: faults are injected only into a temporary cluster");
+                    faultNames == null && retentionSeconds == null,
+                    "--faults and --retention need --data-dir: they apply only to a temporary cluster");
             features.removeAll(Set.of(Feature.FLUSH, Feature.OTHER_USER));
             return checkHistory(target.url.connectToDatabase(), HistoryOptions.ofDefaultRetentions(features), null)
                     .printReport(System.out, common.json);
@@ -136,11 +139,13 @@ public final class RunHistoryCommand implements Callable<Integer> {
         ClusterOptions clusterOptions = requireNonNull(target.cluster);
         Set<FaultKind> kinds = FaultKind.parseKinds(Objects.requireNonNullElse(faultNames, "all"));
         HistoryOptions options = HistoryOptions.ofDefaultRetentions(features);
-        if (!Collections.disjoint(kinds, FaultKind.LONG_KINDS)) {
-            Duration retention = Duration.ofSeconds(retentionSeconds);
-            options = new HistoryOptions(features, retention, retention, true);
-            clusterOptions.startArguments.add("--set=outcome-retention-seconds=" + retentionSeconds);
-            clusterOptions.startArguments.add("--set=history-retention-seconds=" + retentionSeconds);
+        boolean hasLongFaults = !Collections.disjoint(kinds, FaultKind.LONG_KINDS);
+        if (hasLongFaults || retentionSeconds != null) {
+            int seconds = Objects.requireNonNullElse(retentionSeconds, LONG_FAULT_RETENTION_SECONDS);
+            options = new HistoryOptions(
+                    features, Duration.ofSeconds(seconds), Duration.ofSeconds(seconds), hasLongFaults);
+            clusterOptions.startArguments.add("--set=outcome-retention-seconds=" + seconds);
+            clusterOptions.startArguments.add("--set=history-retention-seconds=" + seconds);
         }
         try (FaultyCluster cluster = new FaultyCluster(clusterOptions, kinds)) {
             return checkHistory(new Database(ClusterUrl.parse(cluster.startCluster())), options, cluster)
