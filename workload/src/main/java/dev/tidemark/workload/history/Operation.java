@@ -74,11 +74,14 @@ record Operation(Kind kind, List<Transaction> transactions) {
         return transactions.size() - (transactions.getLast().type() == Transaction.Type.READ_ONLY ? 1 : 0);
     }
 
-    /** A resubmission cannot return rows of a staged write, or of a column that is gone. */
+    /** A resubmission cannot return the rows of a staged write, of one that a savepoint undid, or of a dropped column. */
     boolean mayHaveUnrecordedResults() {
-        return getStatements().stream()
-                .anyMatch(statement -> statement.text().endsWith(SWEEP_RETURNING_CLAUSE)
-                        || ALTERED_COLUMN_RETURNING.matcher(statement.text()).find());
+        List<String> texts = getStatements().stream().map(Sql::text).toList();
+        boolean hasRollback = texts.stream().anyMatch(text -> text.startsWith("ROLLBACK TO"));
+        return texts.stream()
+                .anyMatch(text -> text.endsWith(SWEEP_RETURNING_CLAUSE)
+                        || (hasRollback && text.contains(" RETURNING "))
+                        || ALTERED_COLUMN_RETURNING.matcher(text).find());
     }
 
     Operation replaceStatements(int transactionIndex, List<Sql> statements) {
