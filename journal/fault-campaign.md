@@ -246,3 +246,19 @@ which ingest starts to lag. Every run verified, and no request was refused: each
 | 0.6 | 3,600 | all | 56 ms |
 | 2 | 12,000 | 3,300 to 13,000 in the seconds sampled | 8.3 s |
 | 0.1, afterwards | 600 | all | 11 ms |
+
+## After release 0.2.0: transactions, request ids and long faults
+
+These runs used the [extended checker](history-checker.md#extending-it-to-the-faults-of-release-020) on three nodes, while the server was still changing. The local ones
+had 4 cores for the nodes and the generator together, and `-XX:TieredStopAtLevel=1` for the nodes, so they are small and their stalls say little. Runs that
+stopped on a feature that was still missing, or on a [false alarm](history-checker.md#where-the-checker-asked-for-more-than-is-promised), are not listed.
+
+| Server | Where | Statements | Faults | Violations |
+|---|---|---|---|---|
+| 482cdce, without `alter_table` and `for_update` | Local, `--retention 20` | 47,328 | 9, with `long_pause` twice, `long_log_outage` and `overlap` | 0 |
+| 6028c0f | Local, `--retention 20` | 46,502 | 8, with `long_partition`, `long_worker_outage` and the disk faults | 0 |
+| 18716c2, without `alter_table` and `resubmitted_ddl` | Separate machines of 8 cores, TLS | 96,548 | Power loss of all nodes 4 times, once during a partition, and of each node once | 0 |
+| 6028c0f | The same | 126,113 | The same, with two nodes losing power 5 s apart | 0 |
+
+After a power loss, writes stalled for at most 10.6 s. The runs on separate machines had neither `flush` nor `other_user`. In the last one, 11 of 148 sweeps
+ended in a socket timeout or a lost connection; we did not trace them.
