@@ -301,7 +301,18 @@ final class TableEditor {
             throw new SqlException(
                     SqlState.TOO_MANY_COLUMNS, "tables can have at most " + Limits.MAX_COLUMN_COUNT + " columns");
         }
-        setColumns(Relations.concat(table.columns(), List.of(column)));
+        List<ColumnDefinition> columns = Relations.concat(table.columns(), List.of(column));
+        if (column.missingValue() != null
+                && Row.of(columns.stream().map(ColumnDefinition::missingValue).toArray())
+                                .getEncoded()
+                                .length
+                        > Limits.MAX_ROW_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the defaults of the added columns exceed the row size limit of " + Limits.MAX_ROW_BYTES
+                            + " bytes");
+        }
+        setColumns(columns);
     }
 
     /** A new table enters the catalog only once it has its primary key. */

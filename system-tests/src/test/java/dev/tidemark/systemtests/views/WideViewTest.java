@@ -66,6 +66,11 @@ class WideViewTest extends ThreeNodeFixture {
                     .isEqualTo(10);
             assertThat(readLong(connection, "SELECT id FROM contracts ORDER BY terms DESC LIMIT 1"))
                     .isEqualTo(51);
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> executeAll(
+                            connection, "ALTER TABLE contracts ADD COLUMN annex text DEFAULT repeat('x', 4194000)"))
+                    .extracting(SQLException::getSQLState)
+                    .isEqualTo("54000");
         }
     }
 
