@@ -8,6 +8,7 @@ import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.RowSelector;
@@ -39,6 +40,7 @@ public class FakeDatabase implements Environment, DataSource {
 
     private DataflowLimits limits = DataflowLimits.DEFAULT;
     private final AtomicLong returnedRowCount = new AtomicLong();
+    private final AtomicLong accumulatedLookupCount = new AtomicLong();
     private long sequenceValue;
 
     public FakeDatabase(Catalog catalog, long seed) {
@@ -101,6 +103,11 @@ public class FakeDatabase implements Environment, DataSource {
 
     public List<ReadSpec> getReads() {
         return reads;
+    }
+
+    /** Returns how many reads of rows or changes have accumulated the rows of some keys. */
+    public long getAccumulatedLookupCount() {
+        return accumulatedLookupCount.get();
     }
 
     public long getReturnedRowCount() {
@@ -175,6 +182,9 @@ public class FakeDatabase implements Environment, DataSource {
     }
 
     private UpdateCursor serveUpdates(ReadSpec spec, List<Update> updates) {
+        if (spec.reduction() instanceof ReadSpec.Accumulate && spec.condition() instanceof KeyCondition.Equal) {
+            accumulatedLookupCount.incrementAndGet();
+        }
         List<Update> remaining = new ArrayList<>(updates);
         Collections.shuffle(remaining, random);
         List<UpdateCursor> pages = new ArrayList<>();

@@ -97,8 +97,11 @@ class ViewStorageTest {
                 0);
         DataflowPlan plan =
                 DataflowPlan.compile(Optimizer.replan(lookup, database.getCatalog()), database.getCatalog());
+        // The first execution finds out that the group has too many anchors.
+        try (Dataflow dataflow = plan.start(database, mode)) {
+            dataflow.hydrate(database.getTimestamp()).drain(_ -> {});
+        }
         long rowCountBefore = database.getReturnedRowCount();
-
         try (Dataflow dataflow = plan.start(database, mode)) {
             assertThat(TestPlans.addUpdates(new HashMap<>(), dataflow.hydrate(database.getTimestamp())))
                     .containsOnlyKeys(Row.of(1L, 1L, 1L, 1L, 1L, 9250L));

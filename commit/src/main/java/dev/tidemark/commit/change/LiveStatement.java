@@ -11,6 +11,7 @@ import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.DataflowPlan;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
@@ -416,6 +417,11 @@ public final class LiveStatement implements AutoCloseable {
         @Override
         public UpdateCursor read(ReadSpec spec, long timestamp) {
             return Objects.requireNonNull(source).read(spec, timestamp);
+        }
+
+        @Override
+        public UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
+            return Objects.requireNonNull(source).read(spec, timestamp, shortcut);
         }
 
         @Override

@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
@@ -46,6 +47,21 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
         }
         return new AdjustedCursor(
                 committed.read(extendLimit(spec, retractedRows.size()), timestamp), retractedRows, insertions);
+    }
+
+    @Override
+    public UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
+        Overlay ownChanges = timestamp == currentTimestamp ? current : previous;
+        if (!(spec.reduction() instanceof ReadSpec.Accumulate)
+                || shortcut.premises().stream()
+                        .anyMatch(premise -> !ownChanges
+                                .selectUpdates(premise, getReadableTable(premise))
+                                .isEmpty())) {
+            return read(spec, timestamp);
+        }
+        List<Update> ownUpdates = ownChanges.selectUpdates(spec, getReadableTable(spec));
+        UpdateCursor rows = committed.read(spec, timestamp, shortcut);
+        return ownUpdates.isEmpty() ? rows : new AdjustedCursor(rows, Set.of(), Updates.accumulate(spec, ownUpdates));
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +120,9 @@ final class RecordingSource implements DataSource {
         }
         List<Fetch> fetches = new ArrayList<>();
         try {
-            mergeKeys(missingReads).forEach(spec -> fetches.add(new Fetch(spec, List.of(), false)));
+            mergeKeys(missingReads)
+                    .forEach(spec ->
+                            fetches.add(new Fetch(spec, remote.read(spec, currentTimestamp), List.of(), false)));
             Map<ReadSpec, UpdateCursor> probes = new LinkedHashMap<>(0);
             keysByTable.forEach((tableId, keys) -> openProbe(catalog.get().getTable(tableId), keys, knownRows, probes));
             finishProbes(probes, knownRows);
@@ -164,20 +168,37 @@ final class RecordingSource implements DataSource {
 
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
+        return recordRead(spec, timestamp, missing -> remote.read(missing, timestamp));
+    }
+
+    @Override
+    public UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
+        return recordRead(
+                spec,
+                timestamp,
+                missing -> missing.equals(spec)
+                        ? remote.read(spec, timestamp, shortcut)
+                        : remote.read(missing, timestamp));
+    }
+
+    /** {@code opener} reads the part of {@code spec} that the working set lacks. */
+    private UpdateCursor recordRead(ReadSpec spec, long timestamp, Function<ReadSpec, UpdateCursor> opener) {
         // Updates cannot be applied to the first rows of a selection, so the working set holds them only as a hint.
         if (timestamp != currentTimestamp || (spec.reduction() instanceof ReadSpec.TopRows top && !top.isHint())) {
             if (inQuery) {
                 throw new TooLargeException();
             }
             recordUncarried(spec);
-            return remote.read(spec, timestamp);
+            return opener.apply(spec);
         }
         List<Update> knownRows = new ArrayList<>();
         ReadSpec missing = workingSet.lookUp(spec, knownRows);
         if (missing != null && workingSet.deriveKeys(missing, catalog.get().getTable(spec.tableId()))) {
             missing = workingSet.lookUp(missing, knownRows);
         }
-        return missing == null ? UpdateCursor.of(knownRows) : new Fetch(missing, knownRows, true);
+        return missing == null
+                ? UpdateCursor.of(knownRows)
+                : new Fetch(missing, opener.apply(missing), knownRows, true);
     }
 
     @Override
@@ -242,11 +263,11 @@ final class RecordingSource implements DataSource {
         private long fetchedBytes;
         private long heapBytes;
 
-        Fetch(ReadSpec spec, List<Update> knownRows, boolean isDependency) {
+        Fetch(ReadSpec spec, UpdateCursor cursor, List<Update> knownRows, boolean isDependency) {
             this.spec = spec;
             this.knownRows = knownRows;
             this.isDependency = isDependency;
-            cursor = remote.read(spec, currentTimestamp);
+            this.cursor = cursor;
         }
 
         void readWhileCarried() {

@@ -76,7 +76,8 @@ record MaintainedFragmentNode(
                 if (storedRowChanges == null) {
                     storedRowChanges = readers.apply(storedKeys).resumeDefinition(execution);
                 }
-                changes.add(selectKeys(storedRowChanges.advance(afterTimestamp, timestamp), storedKeys));
+                changes.add(selectKeys(
+                        storedRowChanges.advance(afterTimestamp, timestamp), keyColumns, storedKeys, execution));
             }
             return Cursors.concatenate(changes);
         }
@@ -108,7 +109,7 @@ record MaintainedFragmentNode(
             if (execution.isLive()) {
                 trackKeys(keys);
             }
-            return selectKeys(rows, keys);
+            return selectKeys(rows, keyColumns, keys, execution);
         }
 
         /** Probes with the first load. A write keeps the rows that it has read, so it does not fetch them twice. */
@@ -138,18 +139,20 @@ record MaintainedFragmentNode(
                 keys.forEach(key -> execution.reserveBytes(Execution.estimateBytes(key)));
             }
         }
+    }
 
-        private UpdateCursor selectKeys(UpdateCursor rows, @Nullable List<Row> keys) {
-            if (keys == null) {
-                return rows;
-            }
-            Set<Bytes> encodedKeys = new HashSet<>();
-            keys.forEach(key -> encodedKeys.add(KeyCodec.encodeRow(key)));
-            return execution.mapUpdates(rows, (update, output) -> {
-                if (encodedKeys.contains(KeyCodec.encodeColumns(update.row(), keyColumns))) {
-                    output.add(update);
-                }
-            });
+    /** Returns those of {@code rows} whose {@code keyColumns} equal one of {@code keys}, or all if that is null. */
+    static UpdateCursor selectKeys(
+            UpdateCursor rows, List<Integer> keyColumns, @Nullable List<Row> keys, Execution execution) {
+        if (keys == null) {
+            return rows;
         }
+        Set<Bytes> encodedKeys = new HashSet<>();
+        keys.forEach(key -> encodedKeys.add(KeyCodec.encodeRow(key)));
+        return execution.mapUpdates(rows, (update, output) -> {
+            if (encodedKeys.contains(KeyCodec.encodeColumns(update.row(), keyColumns))) {
+                output.add(update);
+            }
+        });
     }
 }

@@ -5,9 +5,11 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -38,6 +40,7 @@ final class MaintainedFragmentReader {
     /** After this long without usable progress, the definition is evaluated whatever it costs. */
     private static final long MAX_WAIT_MICROS = 30_000_000;
 
+    private static final long KNOWN_PROGRESS_MICROS = 20_000;
     private static final int BUDGET_GROWTH_FACTOR = 8;
 
     /** Buffered rows may take the memory of a statement divided by this. More are left to the maintainer, or streamed. */
@@ -54,6 +57,12 @@ final class MaintainedFragmentReader {
 
     /** The last progress timestamp that proved too far behind, which spares other sessions finding that out. */
     private volatile long laggingProgress = ABSENT;
+
+    /** Reads of one group share it, and read the stored rows at its timestamp. */
+    private volatile @Nullable KnownProgress knownProgress;
+
+    /** The result of {@link #readProgress} at {@code readTimestamp}. */
+    private record KnownProgress(long readTimestamp, long progress) {}
 
     /** {@code rows} yields the selected input rows as additive rows with a count of 1. */
     MaintainedFragmentReader(ViewFragment fragment, FragmentCopies copies, Node rows, boolean definitionIsIndexed) {
@@ -101,6 +110,79 @@ final class MaintainedFragmentReader {
             laggingProgress = progress;
             return null;
         }
+    }
+
+    /**
+     * Returns the result of {@code facts}, which is one group as long as the rows of {@code anchorReads} stay as they are at
+     * {@code timestamp}. It starts from the stored group if they have since its progress timestamp. It never waits for the maintainer.
+     *
+     * @param execution reads committed history, and is closed with the result
+     * @param keys the group's values of {@code loadColumns}, or null if the scan selects it
+     */
+    UpdateCursor openGroup(
+            Execution execution,
+            List<Integer> loadColumns,
+            @Nullable List<Row> keys,
+            List<ReadSpec> anchorReads,
+            ReadSpec facts,
+            long timestamp) {
+        KnownProgress known = knownProgress;
+        boolean isKnown = known != null
+                && timestamp >= known.readTimestamp()
+                && timestamp - known.readTimestamp() < KNOWN_PROGRESS_MICROS;
+        long readTimestamp = known != null && isKnown ? known.readTimestamp() : timestamp;
+        UpdateCursor stored = Cursors.withCloseAction(openStoredRows(execution, keys, readTimestamp), execution::close);
+        return Cursors.defer(stored, () -> {
+            long progress = known != null && isKnown ? known.progress() : refreshProgress(execution, timestamp);
+            Map<Bytes, Row> corrections = progress == ABSENT || progress == FAILED
+                    ? null
+                    : computeGroupCorrections(execution, anchorReads, facts, progress, timestamp);
+            if (corrections == null) {
+                return execution.getSource().read(facts, timestamp);
+            }
+            return MaintainedFragmentNode.selectKeys(
+                    mergeCorrections(stored, corrections, execution), loadColumns, keys, execution);
+        });
+    }
+
+    private long refreshProgress(Execution execution, long timestamp) {
+        long progress = readProgress(execution, timestamp);
+        KnownProgress known = knownProgress;
+        if (known == null || known.readTimestamp() < timestamp) {
+            knownProgress = new KnownProgress(timestamp, progress);
+        }
+        return progress;
+    }
+
+    /** Returns null if an anchor has changed, or the changes are no longer retained. */
+    private @Nullable Map<Bytes, Row> computeGroupCorrections(
+            Execution execution, List<ReadSpec> anchorReads, ReadSpec facts, long progress, long timestamp) {
+        DataSource source = execution.getSource();
+        Map<Bytes, Row> corrections = new HashMap<>();
+        try (UpdateCursor factChanges = source.readRecentChanges(facts, progress, timestamp)) {
+            List<Update> anchorChanges = execution.tryCollect(
+                    Cursors.openAll(anchorReads, spec -> source.readRecentChanges(spec, progress, timestamp)), 0);
+            if (anchorChanges == null) {
+                return null;
+            }
+            factChanges.drain(update -> {
+                execution.reserveBytes(Execution.estimateBytes(update.row()));
+                addCorrection(corrections, update.row());
+            });
+            return corrections;
+        } catch (SqlException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    private void addCorrection(Map<Bytes, Row> corrections, Row additiveRow) {
+        corrections.merge(
+                KeyCodec.encodeColumns(additiveRow, keyColumns),
+                additiveRow,
+                (left, right) -> AdditiveRows.add(left, right, keyColumns.size()));
     }
 
     /** Returns all rows, or null if the definition must be evaluated. {@code execution} must read committed history. */
@@ -242,10 +324,8 @@ final class MaintainedFragmentReader {
                 if (ErrorRows.isError(update.row(), fragment.getAdditiveWidth())) {
                     return null;
                 }
-                corrections.merge(
-                        KeyCodec.encodeColumns(update.row(), keyColumns),
-                        AdditiveRows.multiply(update.row(), sign * update.diff(), keyColumns.size()),
-                        (left, right) -> AdditiveRows.add(left, right, keyColumns.size()));
+                addCorrection(
+                        corrections, AdditiveRows.multiply(update.row(), sign * update.diff(), keyColumns.size()));
             }
         }
         return corrections;

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,12 +72,7 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
     }
 
     static Accumulation bindAccumulation(Accumulation unbound, StatementContext context) {
-        UnaryOperator<Expression> bind = expression -> Expressions.bindContext(expression, context);
-        return new Accumulation(
-                unbound.filter() == null ? null : bind.apply(unbound.filter()),
-                unbound.keys().stream().map(bind).toList(),
-                unbound.sums().stream().map(bind).toList(),
-                unbound.extremeKeyCount());
+        return unbound.mapExpressions(expression -> Expressions.bindContext(expression, context));
     }
 
     @Override

@@ -75,7 +75,7 @@ final class ViewScanCompiler {
             return new StoredFragmentNode(definition, copies.createLocalScan(scan));
         }
         MaintainedFragmentReader reader = new MaintainedFragmentReader(fragment, copies, definition, indexed);
-        return new MaintainedFragmentNode(
+        Node general = new MaintainedFragmentNode(
                 definition,
                 keyColumns,
                 keys -> keys == null || keys.size() > MAX_FILTERED_KEY_COUNT
@@ -84,6 +84,8 @@ final class ViewScanCompiler {
                                 fragment, copies, compileDefinition(narrowScan(keyColumns, keys), List.of()), indexed),
                 analysis.isResumable(scan.rows()) && !canInputFail(scan.rows()),
                 indexed || !keyColumns.isEmpty() || !hasFilteredScan(scan.rows()));
+        AnchoredJoin anchored = AnchoredJoin.find(compiler, catalog, scan, keyColumns);
+        return anchored == null ? general : new AnchoredGroupNode(anchored, reader, keyColumns, general);
     }
 
     /** Compiles the input rows of {@code selection} into additive rows with a count of 1. */
@@ -127,10 +129,12 @@ final class ViewScanCompiler {
      * error depends on its order, so a dataflow could retract an error that the maintainer never counted.
      */
     private static boolean canInputFail(Plan rows) {
+        return canFail(rows instanceof Plan.Project project ? project.input() : rows);
+    }
+
+    static boolean canFail(Plan plan) {
         List<Expression> expressions = new ArrayList<>();
-        Plans.visitNodes(
-                rows instanceof Plan.Project project ? project.input() : rows,
-                node -> expressions.addAll(Plans.listOwnExpressions(node)));
+        Plans.visitNodes(plan, node -> expressions.addAll(Plans.listOwnExpressions(node)));
         return expressions.stream().anyMatch(LinearPlan::canFail);
     }
 }

@@ -10,11 +10,21 @@ public interface DataSource {
     /** Returns the selected rows at {@code timestamp}, each once and with a diff of 1. */
     UpdateCursor read(ReadSpec spec, long timestamp);
 
+    /** Returns what {@link #read(ReadSpec, long)} does, from {@code shortcut} as far as the rows are committed. */
+    default UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
+        return servesCommittedHistory() ? shortcut.opener().apply(this) : read(spec, timestamp);
+    }
+
     /**
      * Returns updates whose sum is the selected rows at {@code timestamp} minus those at {@code afterTimestamp}. They are
      * in no order and need not be consolidated. The cost follows the number of changes, not the size of the table.
      */
     UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp);
+
+    /** Like {@link #readChanges}, for a short range that many concurrent readers of other keys ask for too. */
+    default UpdateCursor readRecentChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        return readChanges(spec, afterTimestamp, timestamp);
+    }
 
     /**
      * Returns whether reads see exactly the committed data, at any timestamp, and wait for a timestamp that lies ahead.

@@ -38,9 +38,10 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         registry.gauge("tidemark.coordinator.history.holds", services.holds(), Set::size);
     }
 
-    /** Returns what this gateway reports in its heartbeats. */
+    /** Returns what this gateway reports in its heartbeats, and frees its idle windows of changes. */
     public GatewayStatus getStatus() {
         long knownTimestamp = services.views().getView().timestamp();
+        services.recentChanges().discardIdleWindows(knownTimestamp);
         return new GatewayStatus(
                 services.instanceId(),
                 services.holds().stream().mapToLong(HistoryHold::getTimestamp).reduce(knownTimestamp, Math::min));

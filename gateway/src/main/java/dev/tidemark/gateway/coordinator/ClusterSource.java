@@ -12,6 +12,7 @@ import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -46,6 +47,7 @@ public final class ClusterSource implements DataSource {
 
     private final Transport transport;
     private final WorkerCall.Context context;
+    private final RecentChanges recentChanges;
     private final Supplier<Catalog> catalog;
     private final AtomicLong scannedRowCount = new AtomicLong();
     private final AtomicLong changeCount = new AtomicLong();
@@ -54,7 +56,9 @@ public final class ClusterSource implements DataSource {
     /** Makes workers evaluate {@code write} on the pages of its scan. {@code listener} runs on the thread that reads them. */
     record Delegation(RowLocalWrite write, Consumer<EncodedChanges> listener) {}
 
-    ClusterSource(Transport transport, WorkerCall.Context context, Supplier<Catalog> catalog) {
+    ClusterSource(
+            Transport transport, WorkerCall.Context context, RecentChanges recentChanges, Supplier<Catalog> catalog) {
+        this.recentChanges = recentChanges;
         this.transport = transport;
         this.context = context;
         this.catalog = catalog;
@@ -62,12 +66,12 @@ public final class ClusterSource implements DataSource {
 
     /** Returns a source whose rows have the columns of {@code fixedCatalog}, whatever DDL follows. */
     public ClusterSource withCatalog(Catalog fixedCatalog) {
-        return new ClusterSource(transport, context, () -> fixedCatalog);
+        return new ClusterSource(transport, context, recentChanges, () -> fixedCatalog);
     }
 
     /** Returns a source whose pages count in {@code memory} until they have been consumed. */
     public ClusterSource withMemory(MemoryContext memory) {
-        return new ClusterSource(transport, context.withMemory(memory), catalog);
+        return new ClusterSource(transport, context.withMemory(memory), recentChanges, catalog);
     }
 
     /** Changes with the timestamps of their transactions, in no order. */
@@ -86,6 +90,31 @@ public final class ClusterSource implements DataSource {
         return afterTimestamp == timestamp
                 ? UpdateCursor.of(List.of())
                 : openCursor(spec, afterTimestamp, timestamp, false);
+    }
+
+    @Override
+    public UpdateCursor readRecentChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        // A reader that names a replica must see that replica's answer.
+        List<Update> updates = spec.condition() instanceof KeyCondition.Equal equal
+                        && context.replicaIndex() == null
+                        && (spec.reduction() == null || spec.reduction() instanceof ReadSpec.Accumulate)
+                ? recentChanges.findUpdates(
+                        catalog.get().getTable(spec.tableId()),
+                        equal,
+                        afterTimestamp,
+                        timestamp,
+                        (after, last) -> readHistory(ReadSpec.of(spec.tableId(), KeyCondition.ALL), after, last),
+                        context.cancellation().get())
+                : null;
+        if (updates == null) {
+            return readChanges(spec, afterTimestamp, timestamp);
+        }
+        if (!updates.isEmpty() && spec.filter() != null) {
+            RowSelector selector = RowSelector.compile(spec);
+            updates.removeIf(update -> !selector.matchesFilter(update.row()));
+        }
+        changeCount.addAndGet(updates.size());
+        return UpdateCursor.of(Updates.accumulate(spec, updates));
     }
 
     @Override

@@ -31,6 +31,7 @@ record Services(
         ReplicaChooser chooser,
         SequenceCache sequences,
         SentPlans sentPlans,
+        RecentChanges recentChanges,
         Set<HistoryHold> holds,
         Cancellation shutdown) {
     static Services create(
@@ -55,6 +56,7 @@ record Services(
                 new ReplicaChooser(nodeId, platform),
                 new SequenceCache(sequencer, platform),
                 new SentPlans(),
+                new RecentChanges(resources.memory()),
                 ConcurrentHashMap.newKeySet(),
                 new Cancellation());
     }
@@ -74,6 +76,7 @@ record Services(
                 transport,
                 new WorkerCall.Context(
                         platform, () -> views.getView().topology(), chooser, cancellation, replicaIndex, memory),
+                recentChanges,
                 catalog);
     }
 }

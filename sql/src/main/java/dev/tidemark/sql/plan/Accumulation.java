@@ -3,6 +3,7 @@ package dev.tidemark.sql.plan;
 import com.google.common.collect.Streams;
 import dev.tidemark.sql.expression.Expression;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,14 @@ public record Accumulation(
         @Nullable Expression filter, List<Expression> keys, List<Expression> sums, int extremeKeyCount) {
     public Accumulation(@Nullable Expression filter, List<Expression> keys, List<Expression> sums) {
         this(filter, keys, sums, 0);
+    }
+
+    public Accumulation mapExpressions(UnaryOperator<Expression> mapper) {
+        return new Accumulation(
+                filter == null ? null : mapper.apply(filter),
+                keys.stream().map(mapper).toList(),
+                sums.stream().map(mapper).toList(),
+                extremeKeyCount);
     }
 
     public List<Expression> listExpressions() {

@@ -1,0 +1,219 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Multiset;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadShortcut;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Yields the additive rows of one group of a maintained aggregate over a join, as its {@link AnchoredJoin} describes them. The
+ * dataflow depends on the anchors and on one accumulation of the facts. The stored copy only supplies the result of the latter.
+ */
+final class AnchoredGroupNode implements Node {
+    /** A fold evaluates every anchor, and its budget suffices for about this many. */
+    private static final int MAX_ANCHOR_COUNT = 1024;
+
+    private static final int MAX_UNSUITABLE_GROUP_COUNT = 1024;
+    private static final long UNSUITABLE_MICROS = 10_000_000;
+
+    /** A join that looks more groups up one by one is a large one, which should catch up on all of them at once. */
+    private static final int MAX_TRACKED_GROUP_COUNT = 16;
+
+    private final AnchoredJoin join;
+    private final MaintainedFragmentReader reader;
+    private final List<Integer> keyColumns;
+    private final Node general;
+
+    /** When {@link Group#tryLoadAnchors} last failed for a group, which spares other statements reading its anchors. */
+    private final Map<GroupId, Long> unsuitableGroups = new ConcurrentHashMap<>();
+
+    /** A group is selected by the keys of its load, by the conditions of its scans, or by both. */
+    private record GroupId(@Nullable Row key, List<ReadSpec> initialReads) {}
+
+    /** {@code general} serves the loads of several groups, and those of too many anchors. */
+    AnchoredGroupNode(AnchoredJoin join, MaintainedFragmentReader reader, List<Integer> keyColumns, Node general) {
+        this.join = join;
+        this.reader = reader;
+        this.keyColumns = keyColumns;
+        this.general = general;
+    }
+
+    @Override
+    public Operator start(Execution execution) {
+        return new GroupOperator(execution);
+    }
+
+    private final class GroupOperator implements Operator {
+        private final Execution execution;
+        private final List<Group> trackedGroups = new ArrayList<>(1);
+        private @Nullable Operator generalOperator;
+
+        GroupOperator(Execution execution) {
+            this.execution = execution;
+        }
+
+        @Override
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
+            boolean isSingleKey = keys == null || keys.stream().distinct().count() == 1;
+            return Cursors.defer(Cursors.EMPTY, () -> {
+                UpdateCursor rows = isSingleKey && trackedGroups.size() < MAX_TRACKED_GROUP_COUNT
+                        ? tryLoadGroup(keys, timestamp)
+                        : null;
+                return rows != null ? rows : getGeneralOperator().loadRows(keys, timestamp);
+            });
+        }
+
+        @Override
+        public void resume() {
+            getGeneralOperator().resume();
+        }
+
+        @Override
+        public UpdateCursor advance(long afterTimestamp, long timestamp) {
+            List<UpdateCursor> changes = new ArrayList<>();
+            if (generalOperator != null) {
+                changes.add(generalOperator.advance(afterTimestamp, timestamp));
+            }
+            trackedGroups.forEach(group -> changes.add(group.advance(afterTimestamp, timestamp)));
+            return Cursors.concatenate(changes);
+        }
+
+        private GroupId identifyGroup(@Nullable List<Row> keys) {
+            List<ReadSpec> reads = new ArrayList<>(1);
+            join.anchors().collectInitialReads(execution.getContext(), reads);
+            return new GroupId(keys == null ? null : keys.getFirst(), reads);
+        }
+
+        private Operator getGeneralOperator() {
+            if (generalOperator == null) {
+                generalOperator = general.start(execution);
+            }
+            return generalOperator;
+        }
+
+        private @Nullable UpdateCursor tryLoadGroup(@Nullable List<Row> keys, long timestamp) {
+            Long failureTimestamp = unsuitableGroups.isEmpty() ? null : unsuitableGroups.get(identifyGroup(keys));
+            if (failureTimestamp != null && timestamp - failureTimestamp < UNSUITABLE_MICROS) {
+                return null;
+            }
+            Group group = new Group(execution);
+            if (!group.tryLoadAnchors(keys, timestamp)) {
+                if (unsuitableGroups.size() >= MAX_UNSUITABLE_GROUP_COUNT) {
+                    unsuitableGroups.clear();
+                }
+                unsuitableGroups.put(identifyGroup(keys), timestamp);
+                group.memory.close();
+                return null;
+            }
+            if (execution.isLive()) {
+                trackedGroups.add(group);
+            } else {
+                group.memory.close();
+            }
+            if (group.factReads.isEmpty()) {
+                return Cursors.EMPTY;
+            }
+            ReadSpec facts = group.factReads.getFirst().spec();
+            List<ReadSpec> anchorReads = List.copyOf(group.anchorSource.reads);
+            return execution
+                    .getSource()
+                    .read(
+                            facts,
+                            timestamp,
+                            new ReadShortcut(
+                                    anchorReads,
+                                    committed -> reader.openGroup(
+                                            execution.createChild(false, committed),
+                                            keyColumns,
+                                            keys,
+                                            anchorReads,
+                                            facts,
+                                            timestamp)));
+        }
+    }
+
+    /** The anchors of one load, and the reads that follow from them. */
+    private final class Group {
+        private final Execution execution;
+        private final ListingSource anchorSource;
+        private final Execution memory;
+        private final Operator anchorOperator;
+        private final Multiset<Row> anchors = new Multiset<>();
+        private List<AnchoredJoin.FactRead> factReads = List.of();
+
+        Group(Execution execution) {
+            this.execution = execution;
+            anchorSource = new ListingSource(execution.getSource(), new LinkedHashSet<>(2));
+            memory = execution.createChild(execution.isLive(), anchorSource);
+            anchorOperator = join.anchors().start(memory);
+        }
+
+        /** Returns false if the anchors are too many, or are not those of one group with distinct join keys. */
+        boolean tryLoadAnchors(@Nullable List<Row> keys, long timestamp) {
+            List<Update> rows = memory.tryCollect(anchorOperator.loadRows(keys, timestamp), MAX_ANCHOR_COUNT);
+            if (rows == null) {
+                return false;
+            }
+            rows.forEach(this::addAnchor);
+            factReads = join.deriveReads(anchors, execution.getContext());
+            return factReads.isEmpty()
+                    || (factReads.size() == 1 && factReads.getFirst().multiplier() == 1);
+        }
+
+        UpdateCursor advance(long afterTimestamp, long timestamp) {
+            UpdateCursor anchorChanges = anchorOperator.advance(afterTimestamp, timestamp);
+            return Cursors.defer(anchorChanges, () -> {
+                List<AnchoredJoin.FactRead> previousReads = factReads;
+                anchorChanges.drain(this::addAnchor);
+                anchorSource.reads.clear();
+                factReads = join.deriveReads(anchors, execution.getContext());
+                DataSource source = execution.getSource();
+                return factReads.equals(previousReads)
+                        ? openReads(factReads, 1, spec -> source.readChanges(spec, afterTimestamp, timestamp))
+                        : Cursors.concatenate(List.of(
+                                openReads(previousReads, -1, spec -> source.read(spec, afterTimestamp)),
+                                openReads(factReads, 1, spec -> source.read(spec, timestamp))));
+            });
+        }
+
+        private void addAnchor(Update update) {
+            memory.reserveBytes(Long.signum(update.diff()) * Execution.estimateBytes(update.row()));
+            anchors.add(update.row(), update.diff());
+        }
+
+        private UpdateCursor openReads(
+                List<AnchoredJoin.FactRead> reads, int sign, Function<ReadSpec, UpdateCursor> opener) {
+            return Cursors.openAll(
+                    reads,
+                    read -> execution.mapUpdates(
+                            opener.apply(read.spec()),
+                            (update, output) ->
+                                    output.add(new Update(update.row(), sign * read.multiplier() * update.diff()))));
+        }
+    }
+
+    /** Adds the reads of {@code source} to {@code reads}. */
+    private record ListingSource(DataSource source, Set<ReadSpec> reads) implements DataSource {
+        @Override
+        public UpdateCursor read(ReadSpec spec, long timestamp) {
+            reads.add(spec);
+            return source.read(spec, timestamp);
+        }
+
+        @Override
+        public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+            return source.readChanges(spec, afterTimestamp, timestamp);
+        }
+    }
+}

@@ -1,0 +1,215 @@
+package dev.tidemark.dataflow.operator;
+
+import com.google.common.collect.Iterables;
+import dev.tidemark.core.Multiset;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.logical.EqualValues;
+import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.view.LinearPlan;
+import dev.tidemark.sql.view.ViewFragment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one group of an aggregate over an inner join, in two parts. The <em>anchors</em> are the rows of the input that
+ * has the group's key, such as the trucks of a hub. Given those, the aggregate is an {@link Accumulation} of the other input,
+ * the <em>facts</em>, over the anchors' join keys. That is one read, whose result is small and changes by addition, so
+ * a commit request carries it, and the sequencer folds it, whatever the number of facts. Any thread may use it.
+ *
+ * @param anchors yields the join keys and then the group columns of each anchor
+ * @param accumulation reads the columns of the facts' table, followed by the group columns
+ * @param groupTypes the types of the group columns
+ */
+record AnchoredJoin(
+        Node anchors, int joinKeyCount, TableAccess facts, Accumulation accumulation, List<SqlType> groupTypes) {
+
+    /** The additive rows of {@code spec} count {@code multiplier} times. */
+    record FactRead(ReadSpec spec, long multiplier) {}
+
+    /** Returns the parts of {@code scan} when it is loaded by {@code keyColumns}, or null if it has another shape. */
+    static @Nullable AnchoredJoin find(
+            NodeCompiler compiler, Catalog catalog, Plan.ViewScan scan, List<Integer> keyColumns) {
+        ViewFragment fragment = catalog.getFragment(scan.fragmentId());
+        LinearPlan rows = LinearPlan.collapse(scan.rows());
+        if (fragment.layout() == null
+                || !(rows.source() instanceof Plan.Join join)
+                || join.kind() != Plan.JoinKind.INNER
+                || join.residual() != null
+                || join.keys().isEmpty()
+                || join.keys().stream().anyMatch(Plan.JoinKey::nullsMatch)
+                || Iterables.any(
+                        Iterables.concat(rows.conjuncts(), rows.outputs().subList(0, fragment.keyWidth())),
+                        LinearPlan::canFail)) {
+            return null;
+        }
+        List<Integer> joinedKeys = mapColumns(rows, keyColumns);
+        boolean anchorsAreLeft = joinedKeys.isEmpty()
+                || joinedKeys.getFirst() < join.left().types().size();
+        Side anchorSide = Side.of(join, anchorsAreLeft);
+        Side factSide = Side.of(join, !anchorsAreLeft);
+        PlanAnalysis analysis = new PlanAnalysis(catalog);
+        List<Integer> anchorKeys = anchorSide.selectColumns(joinedKeys);
+        boolean areAnchorsIndexed = keyColumns.isEmpty()
+                ? analysis.isIndexedEvaluation(anchorSide.plan())
+                : anchorKeys.size() == keyColumns.size()
+                        && analysis.findKeyColumns(anchorSide.plan(), anchorKeys, true)
+                                .equals(anchorKeys);
+
+        // With only fixed columns of the anchors in the output, all anchors of a group contribute in the same way.
+        BitSet usedColumns = new BitSet();
+        Iterables.concat(rows.conjuncts(), rows.outputs())
+                .forEach(expression -> usedColumns.or(Expressions.collectColumns(expression)));
+        List<Integer> groupColumns =
+                anchorSide.selectColumns(usedColumns.stream().boxed().toList());
+        List<Integer> fixedColumns = anchorSide.selectColumns(mapColumns(
+                rows, IntStream.range(0, fragment.getGroupWidth()).boxed().toList()));
+
+        LinearPlan factRows = LinearPlan.collapse(factSide.plan());
+        List<Integer> factKeys = mapColumns(factRows, factSide.keyColumns());
+        if (!areAnchorsIndexed
+                || !fixedColumns.containsAll(groupColumns)
+                || !isPlain(anchorSide.plan())
+                || !isPlain(factSide.plan())
+                || !(factRows.source() instanceof Plan.Scan)
+                || factKeys.contains(-1)
+                || !hasExactKeys(anchorSide)
+                || analysis.findKeyColumns(factRows.getFilteredSource(), factKeys, true)
+                                .size()
+                        != factKeys.size()) {
+            return null;
+        }
+
+        List<Expression> anchorColumns =
+                LinearPlan.createColumns(anchorSide.plan().types());
+        Plan anchors = new Plan.Project(
+                anchorSide.plan(),
+                Stream.concat(anchorSide.keyColumns().stream(), groupColumns.stream())
+                        .map(anchorColumns::get)
+                        .toList());
+        int factWidth = factRows.source().types().size();
+        List<Expression> joinedColumns = new ArrayList<>(LinearPlan.createColumns(join.types()));
+        for (int column = 0; column < factRows.outputs().size(); column++) {
+            joinedColumns.set(factSide.offset() + column, factRows.outputs().get(column));
+        }
+        List<SqlType> groupTypes =
+                groupColumns.stream().map(anchorSide.plan().types()::get).toList();
+        for (int index = 0; index < groupColumns.size(); index++) {
+            joinedColumns.set(
+                    anchorSide.offset() + groupColumns.get(index),
+                    new Expression.Column(factWidth + index, groupTypes.get(index)));
+        }
+        LinearPlan joined = new LinearPlan(factRows.source(), factRows.conjuncts(), joinedColumns);
+        List<Expression> outputs = joined.substituteAll(rows.outputs());
+        return new AnchoredJoin(
+                compiler.compile(
+                        anchors,
+                        anchorKeys.stream()
+                                .map(column -> factKeys.size() + groupColumns.indexOf(column))
+                                .toList()),
+                factKeys.size(),
+                compiler.createAccess((Plan.Scan) factRows.getFilteredSource(), factKeys),
+                new Accumulation(
+                        joined.addFilter(Expressions.combineConjuncts(rows.conjuncts()))
+                                .getFilter(),
+                        List.copyOf(outputs.subList(0, fragment.keyWidth())),
+                        List.copyOf(outputs.subList(fragment.keyWidth(), outputs.size()))),
+                groupTypes);
+    }
+
+    /** Returns reads whose sum is the additive rows that {@code anchorRows} join. There is one if they form one group. */
+    List<FactRead> deriveReads(Multiset<Row> anchorRows, StatementContext context) {
+        record Partition(List<@Nullable Object> groupValues, long multiplier) {}
+        Map<Partition, List<Row>> keysByPartition = new LinkedHashMap<>(2);
+        anchorRows.forEach((row, count) -> {
+            List<@Nullable Object> values = Arrays.asList(row.getValues());
+            if (!values.subList(0, joinKeyCount).contains(null)) {
+                keysByPartition
+                        .computeIfAbsent(
+                                new Partition(values.subList(joinKeyCount, values.size()), count),
+                                _ -> new ArrayList<>())
+                        .add(row);
+            }
+        });
+        List<FactRead> reads = new ArrayList<>(keysByPartition.size());
+        keysByPartition.forEach((partition, keys) -> {
+            Accumulation bound = bindGroup(partition.groupValues(), context);
+            ReadSpec spec = new ReadSpec(
+                    facts.getTable().id(),
+                    facts.createLookup(keys, context),
+                    bound.filter(),
+                    new ReadSpec.Accumulate(bound, null));
+            reads.add(new FactRead(spec, partition.multiplier()));
+        });
+        return reads;
+    }
+
+    private Accumulation bindGroup(List<@Nullable Object> groupValues, StatementContext context) {
+        List<Expression> columns =
+                new ArrayList<>(LinearPlan.createColumns(facts.getTable().getColumnTypes()));
+        for (int index = 0; index < groupValues.size(); index++) {
+            columns.add(new Expression.Constant(groupValues.get(index), groupTypes.get(index)));
+        }
+        return ScanNode.bindAccumulation(
+                accumulation.mapExpressions(expression -> Expressions.substituteColumns(expression, columns)), context);
+    }
+
+    /** Equal join keys must be equal rows, or the anchors 1.0 and 1.00 would share a key and count its facts once. */
+    private static boolean hasExactKeys(Side side) {
+        return side.keyColumns().stream()
+                .map(side.plan().types()::get)
+                .noneMatch(type -> type.isArray() || EqualValues.canDiffer(type));
+    }
+
+    /** Returns whether {@code plan} only joins, filters and projects tables, and cannot fail. */
+    private static boolean isPlain(Plan plan) {
+        return !ViewScanCompiler.canFail(plan)
+                && !Plans.containsNode(
+                        plan,
+                        node -> !(node instanceof Plan.Scan
+                                || node instanceof Plan.Filter
+                                || node instanceof Plan.Project
+                                || node instanceof Plan.Join));
+    }
+
+    /** Returns the source column of each of the output {@code columns} of {@code plan}, or -1 for an expression. */
+    private static List<Integer> mapColumns(LinearPlan plan, List<Integer> columns) {
+        return columns.stream()
+                .map(plan.outputs()::get)
+                .map(Expressions::findColumn)
+                .toList();
+    }
+
+    /** One input of a join, whose columns start at {@code offset} in the joined row. */
+    private record Side(Plan plan, int offset, List<Integer> keyColumns) {
+        static Side of(Plan.Join join, boolean isLeft) {
+            return new Side(
+                    isLeft ? join.left() : join.right(),
+                    isLeft ? 0 : join.left().types().size(),
+                    PlanAnalysis.listKeyColumns(join, isLeft));
+        }
+
+        /** Returns the positions in this input of those of {@code joinedColumns} that it supplies. */
+        List<Integer> selectColumns(List<Integer> joinedColumns) {
+            int width = plan.types().size();
+            return joinedColumns.stream()
+                    .map(column -> column - offset)
+                    .filter(column -> column >= 0 && column < width)
+                    .toList();
+        }
+    }
+}

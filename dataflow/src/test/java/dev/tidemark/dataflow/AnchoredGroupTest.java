@@ -1,0 +1,110 @@
+package dev.tidemark.dataflow;
+
+import static dev.tidemark.dataflow.TestPlans.INDEXED;
+import static dev.tidemark.dataflow.TestPlans.UNINDEXED;
+import static dev.tidemark.dataflow.TestPlans.addUpdates;
+import static dev.tidemark.dataflow.TestPlans.createCall;
+import static dev.tidemark.dataflow.TestPlans.createColumn;
+import static dev.tidemark.dataflow.TestPlans.createConstant;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.plan.Plan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** One group of an aggregate over a join equals its definition while its anchors, its facts and its stored copy change. */
+class AnchoredGroupTest {
+    private static final int SEED_COUNT = 400;
+    private static final int STEP_COUNT = 8;
+    private static final List<Integer> TABLE_IDS = List.of(INDEXED, UNINDEXED, TestPlans.COMPOSITE);
+
+    @Test
+    void readsOfOneGroupEqualTheDefinition() {
+        int anchoredCount = 0;
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            try {
+                anchoredCount += checkScenario(seed) ? 1 : 0;
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed + " fails", e);
+            }
+        }
+        assertThat(anchoredCount).isGreaterThan(SEED_COUNT / 4);
+    }
+
+    /** Returns whether the query read an accumulation of facts by their join keys. */
+    private static boolean checkScenario(long seed) {
+        Random random = new Random(new SplittableRandom(seed).nextLong());
+        PlanGenerator generator = new PlanGenerator(random.nextLong(), false);
+        FakeDatabase database = new FakeDatabase(TestPlans.CATALOG, seed);
+        database.setLimits(generator.generateLimits());
+        ViewFixture views = new ViewFixture(database);
+        generator.writeRows(database, 120, (_, _) -> false);
+        Plan definition = drawDefinition(random);
+        Plan stored = views.getView(views.createView(definition)).plan();
+        UnaryOperator<Plan> selection = drawSelection(random);
+        Plan query = Optimizer.replan(selection.apply(stored), database.getCatalog());
+
+        boolean isAnchored = false;
+        try (Dataflow live =
+                DataflowPlan.compile(query, database.getCatalog()).start(database, DataflowPlan.Mode.LIVE)) {
+            views.maintainCopies(random::nextBoolean, false);
+            generator.writeRows(database, 6, (_, _) -> false);
+            Map<Row, Long> liveRows = addUpdates(new HashMap<>(), live.hydrate(database.getTimestamp()));
+            for (int step = 0; step < STEP_COUNT; step++) {
+                views.maintainCopies(random::nextBoolean, false);
+                generator.writeRows(database, 8, (_, _) -> false);
+                Map<Row, Long> expected = new NaiveEvaluator(database, null).countRows(selection.apply(definition));
+                assertThat(addUpdates(liveRows, live.advance(database.getTimestamp())))
+                        .isEqualTo(expected);
+                assertThat(TestPlans.queryRows(query, database)).isEqualTo(expected);
+                isAnchored |= database.getAccumulatedLookupCount() > 0;
+            }
+        }
+        return isAnchored;
+    }
+
+    private static Plan drawDefinition(Random random) {
+        Plan join = TestPlans.createJoin(
+                Plan.JoinKind.INNER,
+                drawInput(random),
+                random.nextInt(3) == 0 ? 3 : 0,
+                drawInput(random),
+                1 + random.nextInt(2));
+        List<Expression> keys = random.nextInt(3) == 0
+                ? List.of(createColumn(random.nextInt(3)), createColumn(random.nextInt(8)))
+                : List.of(createColumn(random.nextInt(3)));
+        return new Plan.Aggregate(
+                join,
+                keys,
+                List.of(
+                        createCall("count"),
+                        createCall(random.nextBoolean() ? "sum" : "max", createColumn(3 + random.nextInt(5)))));
+    }
+
+    private static Plan drawInput(Random random) {
+        Plan scan = TestPlans.createScan(TABLE_IDS.get(random.nextInt(TABLE_IDS.size())));
+        return random.nextInt(3) > 0
+                ? scan
+                : new Plan.Filter(
+                        scan, new Expression.Comparison(ComparisonOperator.LESS, createColumn(3), createConstant(4L)));
+    }
+
+    /** Returns a selection by a constant key, or by the key in one row of a table. */
+    private static UnaryOperator<Plan> drawSelection(Random random) {
+        long key = random.nextInt(5);
+        return random.nextBoolean()
+                ? view -> new Plan.Filter(
+                        view, new Expression.Comparison(ComparisonOperator.EQUAL, createColumn(0), createConstant(key)))
+                : view -> TestPlans.createJoin(
+                        Plan.JoinKind.INNER, TestPlans.createEqualityScan(INDEXED, 0, List.of(key)), 1, view, 0);
+    }
+}
