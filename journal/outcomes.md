@@ -54,6 +54,16 @@ the snapshot, which costs one call to a worker. A concurrent submission can stil
 outcome to hold those of queries too, so COMMIT instead succeeds only if the client saw nothing but equal row counts. A random number in the outcome
 tells the gateway's own unanswered attempt from another submission; without it every failover would have turned such COMMITs into errors.
 
+## Skipping the probe
+
+Every write with an id read its outcome from a worker: one of a point UPDATE's two worker calls. An id that was made a few milliseconds ago can only have
+an outcome that is still in the tail, if no commit precedes its id's time. Enforcing that by refusal would fail every client whose clock is slightly ahead,
+and enforcing it by waiting would add the skew to their latency. So early commits are allowed, and the log records the highest id time for which
+one may exist; ids up to it are probed as before. In the simulation a new timed id now takes no outcome read instead of one. Latency was not measured.
+
+The time is stored as a number in the key, instead of as text in both the key and the row. The outcome of a point UPDATE with a 31-byte timed id went from
+115 to 86 bytes, of which 11 are its digest.
+
 ## Not built
 
 An id in a comment of the statement would reach drivers that cannot pipeline. But a batch that a driver splits at Sync would then start again at the first id,

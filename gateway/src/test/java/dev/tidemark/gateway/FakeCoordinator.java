@@ -159,7 +159,7 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
 
     @Override
     public OutcomeHorizon purgeOutcomes(long timestamp, Cancellation cancellation) {
-        return new OutcomeHorizon(timestamp, 0, 0);
+        return new OutcomeHorizon(timestamp, 0, 0, 0);
     }
 
     @Override

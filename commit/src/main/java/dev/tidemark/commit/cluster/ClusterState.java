@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastTimestamp the last timestamp of the last applied entry
  * @param since the oldest timestamp that workers must keep readable
- * @param purgeTimestamp see {@link OutcomeHorizon}, as for {@code expiryTimestamp} and {@code restoreTimestamp}
+ * @param purgeTimestamp see {@link OutcomeHorizon}, as for {@code expiryTimestamp}, {@code restoreTimestamp} and {@code maxEarlyIdTime}
  * @param sequences how many values of each sequence have been handed out
  * @param fencedSessionIds the sessions that may not write any more, oldest first
  * @param servedMillis for how long the cluster has served clients, which is the clock of all retentions
@@ -44,9 +44,10 @@ public record ClusterState(
         long expiryTimestamp,
         long restoreTimestamp,
         long servedMillis,
-        long fencedSessionStart) {
+        long fencedSessionStart,
+        long maxEarlyIdTime) {
     public static final ClusterState INITIAL = new ClusterState(
-            0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0);
+            0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0, 0);
 
     private static final int FORMAT_VERSION = 1;
     static final int MAX_FENCED_SESSION_COUNT = 50_000;
@@ -98,7 +99,7 @@ public record ClusterState(
     }
 
     public OutcomeHorizon getOutcomeHorizon() {
-        return new OutcomeHorizon(purgeTimestamp, expiryTimestamp, restoreTimestamp);
+        return new OutcomeHorizon(purgeTimestamp, expiryTimestamp, restoreTimestamp, maxEarlyIdTime);
     }
 
     public boolean isSessionFenced(String sessionId) {
@@ -133,6 +134,7 @@ public record ClusterState(
         private long restoreTimestamp = restoreTimestamp();
         private long servedMillis = servedMillis();
         private long fencedSessionStart = fencedSessionStart();
+        private long maxEarlyIdTime = maxEarlyIdTime();
 
         void apply(ControlRecord record) {
             switch (record) {
@@ -144,8 +146,13 @@ public record ClusterState(
                     expiryTimestamp = Math.max(expiryTimestamp, retention.expiryTimestamp());
                     servedMillis = Math.max(servedMillis, retention.servedMillis());
                 }
-                case ControlRecord.BackupRestored(long timestamp) ->
+                case ControlRecord.BackupRestored(long timestamp) -> {
                     restoreTimestamp = Math.max(restoreTimestamp, timestamp);
+                    // Restored outcomes leave no marker in the tail.
+                    maxEarlyIdTime = Math.max(maxEarlyIdTime, timestamp + OutcomeHorizon.MAX_ID_LEAD_MICROS);
+                }
+                case ControlRecord.EarlyOutcomesAllowed(long maxIdTime) ->
+                    maxEarlyIdTime = Math.max(maxEarlyIdTime, maxIdTime);
                 case ControlRecord.StageOpened opened ->
                     setStage(opened.stageId(), new OpenStage(opened.gatewayInstance(), Bytes.EMPTY));
                 case ControlRecord.ChunkAppended chunk ->
@@ -190,7 +197,8 @@ public record ClusterState(
                     expiryTimestamp,
                     restoreTimestamp,
                     servedMillis,
-                    fencedSessionStart);
+                    fencedSessionStart,
+                    maxEarlyIdTime);
         }
     }
 

@@ -37,6 +37,10 @@ public sealed interface ControlRecord {
     @Tag(1)
     record BackupRestored(long timestamp) implements ControlRecord {}
 
+    /** Notes that timed ids up to the time {@code maxIdTime} may have early outcomes; see {@code OutcomeHorizon}. */
+    @Tag(2)
+    record EarlyOutcomesAllowed(long maxIdTime) implements ControlRecord {}
+
     /** Starts a stage of the gateway process {@code gatewayInstance}. */
     @Tag(0x43240E23)
     record StageOpened(long stageId, long gatewayInstance) implements ControlRecord {}

@@ -57,6 +57,8 @@ public final class OutcomeErrors {
     }
 
     private static SqlError createError(SqlState state, TransactionId id, String predicate) {
-        return SqlError.of(state, "request id \"" + id.getKeyColumns().get(0) + "\" " + predicate);
+        String name =
+                id instanceof TransactionId.Request(String text) ? "request id \"" + text + "\"" : "the transaction";
+        return SqlError.of(state, name + " " + predicate);
     }
 }

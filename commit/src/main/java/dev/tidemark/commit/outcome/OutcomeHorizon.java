@@ -14,12 +14,24 @@ import org.jspecify.annotations.Nullable;
  * @param purgeTimestamp an administrator has discarded the permanent outcomes from before it
  * @param expiryTimestamp the outcomes of timed ids and sessions, and all result rows, are retained from it
  * @param restoreTimestamp when the cluster was restored from a backup, or 0
+ * @param maxEarlyIdTime no id with a later time has an <em>early</em> outcome, one from before {@link #computeEarliestOutcome}
  */
-public record OutcomeHorizon(long purgeTimestamp, long expiryTimestamp, long restoreTimestamp) {
-    public static final OutcomeHorizon INITIAL = new OutcomeHorizon(0, 0, 0);
+public record OutcomeHorizon(long purgeTimestamp, long expiryTimestamp, long restoreTimestamp, long maxEarlyIdTime) {
+    public static final OutcomeHorizon INITIAL = new OutcomeHorizon(0, 0, 0, 0);
 
     /** How far the time of an id may be ahead of the timestamp of its outcome. */
     public static final long MAX_ID_LEAD_MICROS = 60_000_000;
+
+    /** How far a client's clock may be ahead before its outcomes count as early. The tail must reach back further than this. */
+    private static final long CLOCK_TOLERANCE_MICROS = 50_000;
+
+    /**
+     * Returns the earliest timestamp of an outcome of an id with the time {@code idTime} above {@code maxEarlyIdTime}. While
+     * the sequencer's tail reaches back to it, a write under such an id needs no probe on a worker.
+     */
+    public static long computeEarliestOutcome(long idTime) {
+        return idTime - CLOCK_TOLERANCE_MICROS;
+    }
 
     /** Returns the timestamp of the oldest row of {@code EXPIRING_OUTCOMES} that workers must keep. */
     public static long computeRowExpiry(long expiryTimestamp) {

@@ -108,18 +108,13 @@ public final class OutcomeRow {
         return Objects.requireNonNull(compact.createInsertion(getTimestamp(row)).newRow());
     }
 
-    public static TransactionId getFirstId(Row row) {
-        String name = (String) Objects.requireNonNull(row.get(0));
-        return row.getLong(1) == 0 ? new TransactionId.Request(name) : new TransactionId.Session(name, row.getLong(1));
-    }
-
     public static long getTimestamp(Row row) {
         return row.getLong(SystemTables.OUTCOME_TIMESTAMP_COLUMN);
     }
 
     /** Returns the outcomes in {@code row}, in the order of their transactions. */
     public static List<Outcome> decode(Row row) {
-        TransactionId firstId = getFirstId(row);
+        TransactionId firstId = TransactionId.fromKeyColumns(row);
         long lastTimestamp = getTimestamp(row);
         byte[] details = ((Bytes) Objects.requireNonNull(row.get(3))).getArray();
         ByteReader reader = new ByteReader(details);

@@ -9,6 +9,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ public sealed interface TransactionId {
             return id;
         }
 
-        /** Returns the time of a timed id, or nothing for a permanent one. */
+        @Override
         public OptionalLong parseTimeMicros() {
             if (!text.startsWith(TIMED_PREFIX)) {
                 return OptionalLong.empty();
@@ -52,7 +53,10 @@ public sealed interface TransactionId {
                     endIndex < 0 || endIndex == text.length() - 1 || endIndex > TIMED_PREFIX.length() + MAX_TIME_DIGITS
                             ? null
                             : Longs.tryParse(text.substring(TIMED_PREFIX.length(), endIndex));
-            return millis == null || millis < 0 ? OptionalLong.empty() : OptionalLong.of(millis * 1_000);
+            // The key of an outcome holds the time as a number, so that must have one spelling.
+            return millis == null || text.charAt(TIMED_PREFIX.length()) < '1'
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(millis * 1_000);
         }
 
         @Override
@@ -82,6 +86,16 @@ public sealed interface TransactionId {
             return createNumbered(numbered.text(), numbered.number() - (numbered.number() - 1) % BLOCK_SIZE);
         }
 
+        /** The prefix of a timed id becomes a negative sequence, which saves an outcome 29 bytes. */
+        private Row createKeyColumns() {
+            OptionalLong timeMicros = parseTimeMicros();
+            return timeMicros.isEmpty()
+                    ? Row.of(text, 0L)
+                    : Row.of(
+                            text.substring(text.indexOf(':', TIMED_PREFIX.length()) + 1),
+                            -timeMicros.getAsLong() / 1_000);
+        }
+
         private Numbered parseNumber() {
             int separatorIndex = text.lastIndexOf('/');
             String suffix = separatorIndex < 0 ? "" : text.substring(separatorIndex + 1);
@@ -106,6 +120,11 @@ public sealed interface TransactionId {
     @Nullable
     TransactionId findFollower(int distance);
 
+    /** Returns the time of a timed id, or nothing for any other. */
+    default OptionalLong parseTimeMicros() {
+        return OptionalLong.empty();
+    }
+
     /** Returns whether the outcome is retained until an administrator purges it. */
     default boolean isPermanent() {
         return false;
@@ -119,9 +138,19 @@ public sealed interface TransactionId {
     /** Returns the primary key columns of this id's row in an outcome table. */
     default Row getKeyColumns() {
         return switch (this) {
-            case Request request -> Row.of(request.text(), 0L);
+            case Request request -> request.createKeyColumns();
             case Session session -> Row.of(session.sessionId(), session.sequence());
         };
+    }
+
+    /** Returns the id whose {@link #getKeyColumns} lead {@code row}. */
+    static TransactionId fromKeyColumns(Row row) {
+        String name = (String) Objects.requireNonNull(row.get(0));
+        long sequence = row.getLong(1);
+        if (sequence > 0) {
+            return new Session(name, sequence);
+        }
+        return new Request(sequence == 0 ? name : Request.TIMED_PREFIX + -sequence + ":" + name);
     }
 
     default Bytes encodeKey() {

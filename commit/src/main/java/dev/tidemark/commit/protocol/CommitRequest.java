@@ -121,14 +121,16 @@ public record CommitRequest(
      *
      * @param commitPoint whether the statements so far stay committed if a later one fails
      * @param signature an encoded {@code OutcomeSignature} for the outcome
+     * @param skipsProbe whether the gateway has not read the outcome of the id, which is timed
      */
     public record Boundary(
             int endIndex,
             TransactionId id,
             boolean commitPoint,
-            @Nullable Bytes signature) {
+            @Nullable Bytes signature,
+            boolean skipsProbe) {
         public Boundary(int endIndex, TransactionId id, boolean commitPoint) {
-            this(endIndex, id, commitPoint, null);
+            this(endIndex, id, commitPoint, null, false);
         }
     }
 
@@ -143,7 +145,8 @@ public record CommitRequest(
             boolean commitPoint,
             int idHash,
             @Nullable TransactionId firstId,
-            @Nullable Bytes signature) {
+            @Nullable Bytes signature,
+            boolean skipsProbe) {
         /** A shared row of a stage means equal timestamps, as in release 0.2.0, so {@code isStaged} prevents sharing. */
         public static List<TransactionEnd> encode(List<Boundary> boundaries, boolean isStaged) {
             List<TransactionEnd> ends = new ArrayList<>(boundaries.size());
@@ -163,7 +166,8 @@ public record CommitRequest(
                         boundary.commitPoint(),
                         idHash,
                         sharesRow ? null : id,
-                        boundary.signature()));
+                        boundary.signature(),
+                        boundary.skipsProbe()));
             }
             return ends;
         }

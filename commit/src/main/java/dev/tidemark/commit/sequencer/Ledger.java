@@ -3,6 +3,7 @@ package dev.tidemark.commit.sequencer;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.OutcomeRow;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.ChangeCursor;
@@ -30,6 +31,9 @@ final class Ledger {
 
     /** The tail holds the markers of all transaction ids under this table, whichever has their outcome. */
     private static final int ID_MARKER_TABLE_ID = SystemTables.PERMANENT_OUTCOMES.id();
+
+    /** A client whose clock is ahead causes one control record in this period, during which all ids are probed. */
+    private static final long EARLY_ID_PERIOD_MICROS = 10_000_000;
 
     private final BatchBuilder builder;
     private final Tail tail;
@@ -86,6 +90,7 @@ final class Ledger {
             List<EncodedEffect> effects = result.listCommittedEffects(request, startIndex, transaction.endIndex());
             appendChanges(timestamp, merger.merge(effects));
             if (transaction.firstId() != null) {
+                announceIfEarly(transaction.firstId(), timestamp);
                 outcomes = OutcomeRow.startCommitted(transaction.firstId(), stage == null ? 0 : stage.stageId());
             }
             addOutcome(Objects.requireNonNull(outcomes), transaction, effects);
@@ -117,6 +122,7 @@ final class Ledger {
 
     /** Records that {@code id} will never commit. */
     void appendFence(TransactionId id, long timestamp) {
+        announceIfEarly(id, timestamp);
         RowChange insertion = OutcomeRow.createFence(id, timestamp);
         builder.addOutcome(timestamp, id.getOutcomeTable().id(), insertion, getPartitionCount());
         markTransactionId(insertion.key().hashCode(), timestamp);
@@ -125,6 +131,20 @@ final class Ledger {
     /** Makes the requests that read before {@code timestamp}, and have an id with the hash {@code idHash}, end in a mismatch. */
     void markTransactionId(int idHash, long timestamp) {
         tail.appendMarker(ID_MARKER_TABLE_ID, idHash, timestamp);
+    }
+
+    /** Returns a timestamp at which {@code id} and its followers had no outcome, judging by its time alone, or else -1. */
+    long computeAbsentTimestamp(TransactionId id) {
+        long idTime = id.parseTimeMicros().orElse(0);
+        return idTime > state.maxEarlyIdTime() ? OutcomeHorizon.computeEarliestOutcome(idTime) - 1 : -1;
+    }
+
+    /** Records in the log that {@code id} gets an outcome at {@code timestamp}, if that is early. */
+    private void announceIfEarly(TransactionId id, long timestamp) {
+        if (timestamp <= computeAbsentTimestamp(id)) {
+            appendControl(new ControlRecord.EarlyOutcomesAllowed(
+                    id.parseTimeMicros().orElseThrow() + EARLY_ID_PERIOD_MICROS));
+        }
     }
 
     /** Returns whether an id with the hash {@code idHash} may have been marked after {@code readTimestamp}. */

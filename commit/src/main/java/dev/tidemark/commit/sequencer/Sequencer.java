@@ -186,8 +186,14 @@ public final class Sequencer {
         if (request.catalogVersion() != state.catalog().version()) {
             return new SequencerResponse.CatalogMismatch();
         }
+        long absentTimestamp = 0;
         for (CommitRequest.TransactionEnd transaction : request.transactions()) {
-            if (ledger.mayHaveOutcome(transaction.idHash(), request.readTimestamp())) {
+            if (transaction.firstId() != null) {
+                absentTimestamp = transaction.skipsProbe()
+                        ? ledger.computeAbsentTimestamp(transaction.firstId())
+                        : request.readTimestamp();
+            }
+            if (ledger.mayHaveOutcome(transaction.idHash(), absentTimestamp)) {
                 return createMismatch(false, 0);
             }
             SqlError refusal = transaction.firstId() == null ? null : findRefusal(transaction.firstId());

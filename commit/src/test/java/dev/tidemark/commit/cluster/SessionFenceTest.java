@@ -18,7 +18,19 @@ class SessionFenceTest {
             sessionIds.add(SessionIds.createId("session", 100 + index));
         }
         ClusterState full = new ClusterState(
-                1_000_000, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), sessionIds, 0, 0, 0, 0);
+                1_000_000,
+                Catalog.INITIAL,
+                Topology.UNINITIALIZED,
+                0,
+                0,
+                Map.of(),
+                Map.of(),
+                sessionIds,
+                0,
+                0,
+                0,
+                0,
+                0);
         assertThat(full.isSessionFenced(SessionIds.createId("other", 100))).isFalse();
 
         ClusterState state = ClusterState.decode(

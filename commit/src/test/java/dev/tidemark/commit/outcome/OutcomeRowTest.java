@@ -80,6 +80,7 @@ class OutcomeRowTest {
                 "timed:5:",
                 "timed::a",
                 "timed:-5:a",
+                "timed:05:a",
                 "timed:5s:a",
                 "timed:9999999999999999:a"
             })

@@ -114,7 +114,7 @@ class SequencerTest {
 
     @Test
     void timedIdIsCheckedAgainstTheHorizonAtCommit() {
-        long millis = log.getTimestamp() / 1_000;
+        long millis = log.getTimestamp() / 1_000 + 1;
         TransactionId id = new TransactionId.Request("timed:" + millis + ":a/2");
         RequestDraft delayed = log.draftInsert(1).withId(id);
         log.submit(new SequencerRequest.Propose(new ControlRecord.RetentionAdvanced(0, 0, millis * 1_000 + 1, 0)));

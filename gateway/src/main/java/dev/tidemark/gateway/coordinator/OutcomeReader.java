@@ -76,7 +76,7 @@ final class OutcomeReader {
         Map<Bytes, Row> rowsByKey = new HashMap<>();
         Set<Bytes> permanentKeys = new HashSet<>();
         for (Row row : rows) {
-            TransactionId id = OutcomeRow.getFirstId(row);
+            TransactionId id = TransactionId.fromKeyColumns(row);
             rowsByKey.put(id.encodeKey(), row);
             if (id.isPermanent()) {
                 permanentKeys.add(id.encodeKey());
@@ -86,7 +86,7 @@ final class OutcomeReader {
             // A row with another timestamp is from before a purge.
             readKeys(SystemTables.EXPIRING_OUTCOMES.id(), permanentKeys)
                     .drain(update -> rowsByKey.computeIfPresent(
-                            OutcomeRow.getFirstId(update.row()).encodeKey(),
+                            TransactionId.fromKeyColumns(update.row()).encodeKey(),
                             (_, compact) -> OutcomeRow.getTimestamp(compact) == OutcomeRow.getTimestamp(update.row())
                                     ? update.row()
                                     : compact));
@@ -105,7 +105,7 @@ final class OutcomeReader {
         for (UpdateCursor cursor : cursors) {
             cursor.drain(update -> {
                 if (OutcomeRow.getTimestamp(update.row()) >= horizon.purgeTimestamp()
-                        || !OutcomeRow.getFirstId(update.row()).isPermanent()) {
+                        || !TransactionId.fromKeyColumns(update.row()).isPermanent()) {
                     rows.add(update.row());
                 }
             });

@@ -10,6 +10,7 @@ import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects one {@link CommitRound} to the outcomes of its transaction ids: those that exist answer it instead of a commit. */
 final class RecordedOutcomes {
+    /** At the full target, the tail holds about 0.7 s. */
+    private static final long MAX_UNPROBED_ID_AGE_MICROS = 200_000;
+
     private final Services services;
     private final TransactionState state;
     private final Workspace workspace;
@@ -35,6 +39,9 @@ final class RecordedOutcomes {
 
     /** Present if the round is a DDL statement. Its writes depend on the catalog, so they do not identify it. */
     private final @Nullable Long definitionDigest;
+
+    private boolean hasStartedRead;
+    private boolean skipsProbe;
 
     RecordedOutcomes(
             Services services,
@@ -55,15 +62,33 @@ final class RecordedOutcomes {
         }
     }
 
-    /** Starts to read the outcomes of the request ids at the timestamp of the workspace. */
+    /** Starts to read the outcomes of the request ids at the timestamp of the workspace, unless the sequencer can rule them out. */
     OutcomeReader startRead() {
-        return new OutcomeReader(state.getSource(), requestIds, live.getTimestamp(), getHorizon());
+        skipsProbe = !hasStartedRead && areIdsRecent();
+        hasStartedRead = true;
+        return new OutcomeReader(
+                state.getSource(), skipsProbe ? List.of() : requestIds, live.getTimestamp(), getHorizon());
+    }
+
+    /** Returns whether every outcome of the request ids would likely be in the tail. A wrong guess costs a mismatch. */
+    private boolean areIdsRecent() {
+        ClusterView view = services.views().getView();
+        long minIdTime = Math.max(
+                view.timestamp() - MAX_UNPROBED_ID_AGE_MICROS,
+                view.outcomeHorizon().maxEarlyIdTime());
+        for (TransactionId id : requestIds) {
+            if (id.parseTimeMicros().orElse(0) <= minIdTime) {
+                return false;
+            }
+        }
+        return !requestIds.isEmpty();
     }
 
     /** Returns the recorded result, or null if the round may commit. */
     @Nullable
     RoundResult replayIfRecorded(OutcomeReader reader) {
-        Map<TransactionId, Outcome> outcomes = reader.awaitOutcomes();
+        // A large transaction can fail without asking the sequencer.
+        Map<TransactionId, Outcome> outcomes = (skipsProbe && !live.isSmall() ? startRead() : reader).awaitOutcomes();
         if (!outcomes.isEmpty()) {
             return replayOutcomes(outcomes);
         }
@@ -88,15 +113,12 @@ final class RecordedOutcomes {
         List<Boundary> signed = new ArrayList<>(boundaries.size());
         int startIndex = 0;
         for (Boundary boundary : boundaries) {
-            signed.add(
-                    boundary.id() instanceof TransactionId.Request
-                                    && boundary.endIndex() <= succeededCount + (mayRecover ? 1 : 0)
-                            ? new Boundary(
-                                    boundary.endIndex(),
-                                    boundary.id(),
-                                    boundary.commitPoint(),
-                                    createSignature(startIndex, boundary).encode())
-                            : boundary);
+            boolean isRequest = boundary.id() instanceof TransactionId.Request;
+            Bytes signature = isRequest && boundary.endIndex() <= succeededCount + (mayRecover ? 1 : 0)
+                    ? createSignature(startIndex, boundary).encode()
+                    : null;
+            signed.add(new Boundary(
+                    boundary.endIndex(), boundary.id(), boundary.commitPoint(), signature, isRequest && skipsProbe));
             startIndex = boundary.endIndex();
         }
         return signed;

@@ -81,7 +81,7 @@ public final class SessionRegistry implements AutoCloseable {
         while (true) {
             long sequence = connectionSequence.incrementAndGet();
             SessionActivity activity = new SessionActivity(
-                    SessionIds.createId(createSessionName(sequence), startTimestamp),
+                    SessionIds.createId(createSessionName(), startTimestamp),
                     createProcessId(nodeId, sequence),
                     random.nextInt(),
                     connection,
@@ -93,8 +93,8 @@ public final class SessionRegistry implements AutoCloseable {
     }
 
     /** The random part keeps ids unique across restarts, and keeps one user from guessing and fencing another's session. */
-    private String createSessionName(long sequence) {
-        return nodeId + "-" + Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX) + "-" + sequence;
+    private String createSessionName() {
+        return nodeId + "-" + Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX);
     }
 
     /** Makes an authenticated connection a session, or throws 53300. */

@@ -104,6 +104,42 @@ class CommitScenarioTest {
     }
 
     @Test
+    void newTimedIdNeedsNoProbe() {
+        runToCompletion(() -> {
+            platform.sleep(TimeUnit.SECONDS.toNanos(1), new Cancellation());
+            client.connect();
+            int readCount = cluster.getOutcomeReadCount();
+            TransactionId id = new TransactionId.Request("timed:" + cluster.getWallMicros() / 1_000 + ":a");
+
+            CommitReport first = client.executeWrite("INSERT INTO audit VALUES (1, 2)", id);
+
+            assertThat(first.statistics().attemptCount()).isEqualTo(1);
+            assertThat(cluster.getOutcomeReadCount()).isEqualTo(readCount);
+            assertThat(client.executeWrite("INSERT INTO audit VALUES (1, 2)", id)
+                            .timestamps())
+                    .isEqualTo(first.timestamps());
+        });
+    }
+
+    /** The second gateway knows nothing of the first commit, and resubmits when the id's time has come. */
+    @ParameterizedTest
+    @ValueSource(longs = {40, 60, 2_000})
+    void timedIdFromAClockThatIsAheadCommitsOnce(long leadMillis) {
+        runToCompletion(() -> {
+            platform.sleep(TimeUnit.SECONDS.toNanos(1), new Cancellation());
+            SimulatedClient other = createClient("other");
+            other.connect();
+            TransactionId id =
+                    new TransactionId.Request("timed:" + (cluster.getWallMicros() / 1_000 + leadMillis) + ":a");
+            CommitReport first = client.executeWrite("INSERT INTO audit VALUES (1, 2)", id);
+            platform.sleep(TimeUnit.MILLISECONDS.toNanos(leadMillis), new Cancellation());
+
+            assertThat(other.executeWrite("INSERT INTO audit VALUES (1, 2)", id).timestamps())
+                    .isEqualTo(first.timestamps());
+        });
+    }
+
+    @Test
     void resubmittedSweepScansNothing() {
         runToCompletion(() -> {
             client.executeWrite("INSERT INTO audit SELECT n, 0 FROM generate_series(1, 40) AS n");

@@ -6,6 +6,7 @@ import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeRow;
+import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
 import dev.tidemark.core.Cancellation;
@@ -175,7 +176,7 @@ class CommitSimulationTest {
         }
         assertThat(Stream.of(SystemTables.PERMANENT_OUTCOMES, SystemTables.EXPIRING_OUTCOMES)
                         .flatMap(table -> store.listRows(table.id(), store.getLastTimestamp()).stream()
-                                .filter(row -> OutcomeRow.getFirstId(row)
+                                .filter(row -> TransactionId.fromKeyColumns(row)
                                         .getOutcomeTable()
                                         .equals(table)))
                         .flatMap(row -> OutcomeRow.decode(row).stream())

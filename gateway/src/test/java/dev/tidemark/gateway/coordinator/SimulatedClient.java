@@ -46,6 +46,7 @@ final class SimulatedClient {
     private final SplittableRandom random;
     private final ClusterCoordinator coordinator;
     private final SimulatedHistory history;
+    private final SimulatedCluster cluster;
     private long transactionCount;
     private int sessionNumber;
 
@@ -58,6 +59,7 @@ final class SimulatedClient {
         this.name = name;
         this.platform = platform;
         this.history = history;
+        this.cluster = cluster;
         random = platform.getRandom();
         coordinator = new ClusterCoordinator(
                 Services.create(0, platform, limits, QueryResources.createStandalone(), cluster, cluster));
@@ -262,7 +264,7 @@ final class SimulatedClient {
         }
         List<Step> steps = new ArrayList<>();
         // As in a pipeline with a request id. Some start near the end of a block of ids that can share an outcome row.
-        String pipelineId = platform.drawChance(0.3) ? name + "-" + ++transactionCount : null;
+        String pipelineId = platform.drawChance(0.3) ? createRequestText(++transactionCount) : null;
         int number = platform.drawChance(0.7) ? 1 : random.nextInt(62, 66);
         for (int index = 0; index < count; index++) {
             boolean isCommitPoint =
@@ -388,10 +390,16 @@ final class SimulatedClient {
                 .orElse(null);
     }
 
+    /** Half of the ids are timed, by a clock that is sometimes ahead of the log. */
+    private String createRequestText(long number) {
+        long millis = cluster.getState().lastTimestamp() / 1_000 + (number % 16 == 0 ? 300 : 0);
+        return (number % 2 == 0 ? "timed:" + millis + ":" : "") + name + "-" + number;
+    }
+
     private TransactionId createId(boolean isRequestId) {
         transactionCount++;
         return isRequestId
-                ? new TransactionId.Request(name + "-" + transactionCount)
+                ? new TransactionId.Request(createRequestText(transactionCount))
                 : new TransactionId.Session(SessionIds.createId(name + "/" + sessionNumber, 1), transactionCount);
     }
 

@@ -17,6 +17,7 @@ import dev.tidemark.commit.sequencer.SequencerMetrics;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LogEntry;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
@@ -56,6 +57,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private long logDigest;
     private double shortPageProbability = 0.1;
     private int encodedPageCount;
+    private int outcomeReadCount;
 
     SimulatedCluster(SimulatedPlatform platform, long maxTailBytes) {
         this.platform = platform;
@@ -86,6 +88,10 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     /** Returns the number of pages on which workers have evaluated a write. */
     int getEncodedPageCount() {
         return encodedPageCount;
+    }
+
+    int getOutcomeReadCount() {
+        return outcomeReadCount;
     }
 
     SimulatedStore getStore() {
@@ -152,6 +158,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private WorkerProtocol.Rows serveWorkerRequest(Object message) {
         if (message instanceof WorkerProtocol.ReadRequest read) {
             assertThat(read.timestamp()).as("read timestamp").isLessThanOrEqualTo(store.getLastTimestamp());
+            outcomeReadCount += read.spec().tableId() == SystemTables.EXPIRING_OUTCOMES.id() ? 1 : 0;
             WorkerProtocol.Rows page = store.read(read, platform.drawChance(shortPageProbability) ? 2 : 100);
             if (read.write() == null) {
                 return page;

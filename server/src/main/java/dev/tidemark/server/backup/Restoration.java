@@ -89,7 +89,7 @@ final class Restoration {
     private void restoreOutcomeHorizon(BackupFile.Summary backup) {
         long timestamp = coordinator.readLatestTimestamp(cancellation);
         OutcomeHorizon saved = Objects.requireNonNullElse(
-                backup.outcomeHorizon(), new OutcomeHorizon(backup.header().timestamp(), 0, 0));
+                backup.outcomeHorizon(), new OutcomeHorizon(backup.header().timestamp(), 0, 0, 0));
         client.proposeRecord(new ControlRecord.BackupRestored(timestamp));
         client.proposeRecord(new ControlRecord.RetentionAdvanced(
                 0, Math.min(saved.purgeTimestamp(), timestamp), Math.min(saved.expiryTimestamp(), timestamp), 0));

@@ -92,7 +92,7 @@ final class Snapshot implements AutoCloseable {
 
     /** No session outlasts its cluster, and the second row of a permanent id has only results. */
     private static boolean isNeededOutcome(Row row, TableDefinition table, OutcomeHorizon horizon) {
-        TransactionId id = OutcomeRow.getFirstId(row);
+        TransactionId id = TransactionId.fromKeyColumns(row);
         return id instanceof TransactionId.Request
                 && id.getOutcomeTable().id() == table.id()
                 && OutcomeRow.getTimestamp(row)
