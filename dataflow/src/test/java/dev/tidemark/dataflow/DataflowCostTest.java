@@ -21,6 +21,7 @@ import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.Functions;
@@ -80,6 +81,25 @@ class DataflowCostTest {
         assertThat(TestPlans.queryRows(plan, database)).containsOnlyKeys(Row.of(3L, 3L, 3L, 3L, 3L, 2L));
         assertThat(database.getReads().getLast().condition())
                 .isEqualTo(new KeyCondition.Equal(List.of(1), Set.of(KeyCodec.encode(3L))));
+    }
+
+    @Test
+    void joinOnAnOrOfTwoIndexesReadsEachByItsKeys() {
+        Expression residual = new Expression.Or(List.of(
+                new Expression.Comparison(ComparisonOperator.EQUAL, createColumn(4), createColumn(0)),
+                new Expression.Comparison(ComparisonOperator.EQUAL, createColumn(5), createColumn(0))));
+        List<Long> ids =
+                LongStream.range(0, 1000).map(index -> index * 9).boxed().toList();
+        Plan plan = new Plan.Join(
+                Plan.JoinKind.INNER,
+                TestPlans.createEqualityScan(UNINDEXED, 0, ids),
+                createScan(INDEXED),
+                List.of(),
+                residual);
+
+        assertThat(TestPlans.queryRows(plan, database)).hasSize(2999);
+        assertThat(database.getReads()).allMatch(read -> read.condition() instanceof KeyCondition.Equal);
+        assertThat(database.getReturnedRowCount()).isEqualTo(4000);
     }
 
     @Test

@@ -33,7 +33,7 @@ class DataflowPropertyTest {
         final DataflowPlan compiled;
 
         Scenario(long seed, Function<PlanGenerator, Plan> planSource) {
-            generator = new PlanGenerator(new SplittableRandom(seed).nextLong(), true);
+            generator = new PlanGenerator(new SplittableRandom(seed).nextLong(), false);
             database = new FakeDatabase(TestPlans.CATALOG, seed);
             database.setLimits(generator.generateLimits());
             generator.writeRows(database, 60, (_, _) -> false);

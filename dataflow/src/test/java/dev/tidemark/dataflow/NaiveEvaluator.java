@@ -132,7 +132,7 @@ final class NaiveEvaluator {
         };
     }
 
-    /** The sort is stable and a table lists its rows by primary key, which breaks the ties over a scan. */
+    /** The sort is stable and a table lists its rows by primary key, which breaks the ties over a scan; backward if the order is descending. */
     private List<Row> evaluateTopK(Plan.TopK topK) {
         Comparator<Row> order = (_, _) -> 0;
         for (SortKey key : topK.order()) {
@@ -143,14 +143,19 @@ final class NaiveEvaluator {
         }
         long offset = topK.offset() == null ? 0 : (Long) evaluateExpression(topK.offset(), Row.EMPTY);
         long limit = evaluateExpression(topK.limit(), Row.EMPTY) instanceof Long value ? value : Long.MAX_VALUE;
-        return evaluate(topK.input()).stream()
-                .sorted(order)
-                .collect(Collectors.groupingBy(
-                        row -> topK.groupColumns().stream().map(row::get).toList()))
-                .values()
-                .stream()
-                .flatMap(group -> group.stream().skip(offset).limit(limit))
+        List<SortKey> keys = topK.order().stream()
+                .filter(key -> !topK.groupColumns().contains(key.column()))
                 .toList();
+        List<Row> rows = evaluate(topK.input());
+        return (!keys.isEmpty() && keys.stream().allMatch(SortKey::descending) ? rows.reversed() : rows)
+                .stream()
+                        .sorted(order)
+                        .collect(Collectors.groupingBy(row ->
+                                topK.groupColumns().stream().map(row::get).toList()))
+                        .values()
+                        .stream()
+                        .flatMap(group -> group.stream().skip(offset).limit(limit))
+                        .toList();
     }
 
     private List<Row> filterRows(List<Row> rows, Expression predicate) {

@@ -33,12 +33,14 @@ public final class PlanGenerator {
 
     private final Random random;
     private final boolean withErrors;
+    private final boolean isForViews;
     private final List<Plan> viewPlans = new ArrayList<>();
 
-    /** Generates no expression that can fail unless {@code mayFail}. */
-    public PlanGenerator(long seed, boolean mayFail) {
+    /** Unless {@code isForViews}, expressions may fail, and a top-k over a scan may have ties, which a view breaks in its own way. */
+    public PlanGenerator(long seed, boolean isForViews) {
+        this.isForViews = isForViews;
         random = new Random(seed);
-        withErrors = random.nextBoolean() && mayFail;
+        withErrors = random.nextBoolean() && !isForViews;
     }
 
     /** Returns limits that are either the defaults or so small that joins change their strategy and operators spill. */
@@ -216,8 +218,19 @@ public final class PlanGenerator {
         Expression secondBound = new Expression.Comparison(choose(operators), second, values.get());
         Expression equality = new Expression.Comparison(
                 choose(List.of(ComparisonOperator.EQUAL, ComparisonOperator.NOT_DISTINCT)), first, value);
+        Expression otherIndex = createColumn(offset + (key.getFirst() + 1) % 3);
         return choose(List.of(
                 new Expression.IsNull(first),
+                new Expression.Or(List.of(
+                        new Expression.Comparison(ComparisonOperator.EQUAL, first, value),
+                        new Expression.Comparison(
+                                choose(List.of(ComparisonOperator.EQUAL, ComparisonOperator.LESS)),
+                                otherIndex,
+                                values.get()))),
+                new Expression.AnyComparison(
+                        ComparisonOperator.EQUAL,
+                        first,
+                        new Expression.Tuple(List.of(value, values.get()), SqlType.INT8.toArrayType())),
                 new Expression.And(List.of(equality, secondBound)),
                 new Expression.And(List.of(bound, new Expression.Or(List.of(strictBound, secondBound)))),
                 new Expression.Or(List.of(strictBound, new Expression.And(List.of(equality, secondBound)))),
@@ -271,7 +284,7 @@ public final class PlanGenerator {
         return new Plan.TopK(
                 input,
                 groupColumns,
-                input instanceof Plan.Scan
+                input instanceof Plan.Scan && !isForViews
                         ? order
                         : RowOrder.appendColumns(
                                 order, IntStream.range(0, width).boxed().toList()),

@@ -48,7 +48,7 @@ class ViewPropertyTest {
 
         Scenario(long seed) {
             random = new Random(new SplittableRandom(seed).nextLong());
-            generator = new PlanGenerator(random.nextLong(), false);
+            generator = new PlanGenerator(random.nextLong(), true);
             database = new FakeDatabase(TestPlans.CATALOG, seed);
             database.setLimits(generator.generateLimits());
             views = new ViewFixture(database);

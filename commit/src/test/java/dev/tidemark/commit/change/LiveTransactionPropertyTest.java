@@ -90,7 +90,7 @@ class LiveTransactionPropertyTest {
         Scenario(long seed) {
             random = new SplittableRandom(seed);
             boolean readsView = random.nextBoolean();
-            generator = new PlanGenerator(random.nextLong(), !readsView);
+            generator = new PlanGenerator(random.nextLong(), readsView);
             database = new FakeDatabase(CATALOG, seed);
             database.setLimits(generator.generateLimits());
             generator.writeRows(database, 100, (_, _) -> false);

@@ -1,20 +1,27 @@
 package dev.tidemark.dataflow.operator;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
-import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.optimizer.CorrelatedAccess;
+import dev.tidemark.sql.plan.AccessPath;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +29,21 @@ import org.jspecify.annotations.Nullable;
  * union of their index ranges, and returns each stored row once.
  */
 final class CorrelatedScanNode implements Node {
-    /** With more disjoint ranges than this, one read of their span replaces them. */
+    /** With more disjoint ranges than this, one read of their span replaces them. Keys do not count, because one read takes many. */
     private static final int MAX_RANGE_COUNT = 256;
 
+    private static final int RANGE_BYTES = 200;
+
     private final TableAccess access;
-    private final AccessPathEvaluator path;
-    private final List<Integer> columns;
+    private final List<AccessPath> paths;
+    private final List<AccessPathEvaluator> evaluators;
     private final Evaluator[] leftOperands;
     private final int maxRangeCount;
 
     CorrelatedScanNode(TableAccess access, CorrelatedAccess correlated) {
         this.access = access;
-        this.path = new AccessPathEvaluator(correlated.path());
-        this.columns = correlated.path().getColumns();
+        this.paths = correlated.paths();
+        this.evaluators = paths.stream().map(AccessPathEvaluator::new).toList();
         this.leftOperands = ExpressionCompiler.compileAll(correlated.leftOperands());
         // The span of ranges within different join keys would include all keys between them.
         this.maxRangeCount = correlated.refinesKeys() ? Integer.MAX_VALUE : MAX_RANGE_COUNT;
@@ -47,7 +56,12 @@ final class CorrelatedScanNode implements Node {
 
     private final class CorrelatedScanOperator implements Operator {
         private final Execution execution;
-        private final RangeSet<Bytes> trackedRanges = TreeRangeSet.create();
+        private final List<TrackedPath> trackedPaths = IntStream.range(0, paths.size())
+                .mapToObj(index -> new TrackedPath(paths.get(index).getColumns(), evaluators.get(index)))
+                .toList();
+
+        /** Counts the loads of all paths. A row belongs to the first load that covers it. */
+        private long loadCount;
 
         CorrelatedScanOperator(Execution execution) {
             this.execution = execution;
@@ -55,60 +69,127 @@ final class CorrelatedScanNode implements Node {
 
         @Override
         public UpdateCursor loadRows(@Nullable List<Row> leftRows, long timestamp) {
-            RangeSet<Bytes> newRanges = TreeRangeSet.create();
-            Objects.requireNonNull(leftRows).forEach(row -> addRanges(row, newRanges));
-            newRanges.removeAll(trackedRanges);
-            if (!newRanges.isEmpty()
-                    && newRanges.asRanges().size() + trackedRanges.asRanges().size() > maxRangeCount) {
-                newRanges.add(newRanges.span());
-                newRanges.removeAll(trackedRanges);
-            }
-            trackedRanges.addAll(newRanges);
-            return Cursors.openAll(
-                    newRanges.asRanges(), range -> execution.getSource().read(createSpec(range), timestamp));
+            return Cursors.concatenate(trackedPaths.stream()
+                    .map(path -> path.loadRows(Objects.requireNonNull(leftRows), timestamp))
+                    .toList());
         }
 
-        /** Changes are few, so one read of their span is cheaper than one for each range. */
         @Override
         public UpdateCursor advance(long afterTimestamp, long timestamp) {
-            if (trackedRanges.isEmpty()) {
-                return Cursors.EMPTY;
-            }
-            return execution.mapUpdates(
-                    execution.getSource().readChanges(createSpec(trackedRanges.span()), afterTimestamp, timestamp),
-                    (update, output) -> {
-                        if (trackedRanges.contains(KeyCodec.encodeColumns(update.row(), columns))) {
-                            output.add(update);
-                        }
-                    });
+            return Cursors.concatenate(trackedPaths.stream()
+                    .map(path -> path.readChanges(afterTimestamp, timestamp))
+                    .toList());
         }
 
-        private void addRanges(Row leftRow, RangeSet<Bytes> ranges) {
-            switch (evaluateCondition(leftRow)) {
-                case KeyCondition.All _ -> ranges.add(createPrefixRange(Bytes.EMPTY));
-                case KeyCondition.Equal equal -> equal.keys().forEach(key -> ranges.add(createPrefixRange(key)));
-                case KeyCondition.Range range -> {
-                    if (!AccessPathEvaluator.isEmpty(range)) {
-                        ranges.add(Range.closedOpen(range.lower(), range.upper()));
+        private final class TrackedPath {
+            private final List<Integer> columns;
+            private final AccessPathEvaluator evaluator;
+            private final RangeMap<Bytes, Long> loadsByRange = TreeRangeMap.create();
+            private int rangeCount;
+
+            TrackedPath(List<Integer> columns, AccessPathEvaluator evaluator) {
+                this.columns = columns;
+                this.evaluator = evaluator;
+            }
+
+            UpdateCursor loadRows(List<Row> leftRows, long timestamp) {
+                Set<Bytes> keys = new HashSet<>();
+                RangeSet<Bytes> ranges = TreeRangeSet.create();
+                leftRows.forEach(row -> addCondition(evaluateCondition(row), keys, ranges));
+                long load = loadCount++;
+                List<KeyCondition> conditions = trackRanges(ranges, load);
+                // No range ends inside a key of all columns.
+                keys.removeIf(key -> loadsByRange.get(key) != null);
+                keys.forEach(key -> loadsByRange.put(createPrefixRange(key), load));
+                execution.reserveBytes((long) RANGE_BYTES * (keys.size() + conditions.size()));
+                if (!keys.isEmpty()) {
+                    conditions.add(new KeyCondition.Equal(columns, keys));
+                }
+                UpdateCursor rows = Cursors.openAll(
+                        conditions,
+                        condition -> execution
+                                .getSource()
+                                .read(access.createSpec(condition, execution.getContext()), timestamp));
+                return trackedPaths.size() == 1 ? rows : selectOwnRows(rows);
+            }
+
+            /** Changes are few, so one read of their span is cheaper than one for each range. */
+            UpdateCursor readChanges(long afterTimestamp, long timestamp) {
+                return loadsByRange.asMapOfRanges().isEmpty()
+                        ? Cursors.EMPTY
+                        : selectOwnRows(execution
+                                .getSource()
+                                .readChanges(
+                                        access.createSpec(createCondition(loadsByRange.span()), execution.getContext()),
+                                        afterTimestamp,
+                                        timestamp));
+            }
+
+            /** Returns the reads of the parts of {@code ranges} that are not tracked yet. */
+            private List<KeyCondition> trackRanges(RangeSet<Bytes> ranges, long load) {
+                removeTracked(ranges);
+                if (!ranges.isEmpty() && rangeCount + ranges.asRanges().size() > maxRangeCount) {
+                    ranges.add(ranges.span());
+                    removeTracked(ranges);
+                }
+                rangeCount += ranges.asRanges().size();
+                ranges.asRanges().forEach(range -> loadsByRange.put(range, load));
+                return ranges.asRanges().stream()
+                        .map(this::createCondition)
+                        .collect(Collectors.toCollection(ArrayList::new));
+            }
+
+            private void removeTracked(RangeSet<Bytes> ranges) {
+                if (!ranges.isEmpty()) {
+                    ranges.removeAll(loadsByRange
+                            .subRangeMap(ranges.span())
+                            .asMapOfRanges()
+                            .keySet());
+                }
+            }
+
+            private UpdateCursor selectOwnRows(UpdateCursor updates) {
+                return execution.mapUpdates(updates, (update, output) -> {
+                    long load = findLoad(update.row());
+                    if (load != Long.MAX_VALUE
+                            && trackedPaths.stream()
+                                    .noneMatch(other -> other != this && other.findLoad(update.row()) < load)) {
+                        output.add(update);
+                    }
+                });
+            }
+
+            private long findLoad(Row row) {
+                return Objects.requireNonNullElse(
+                        loadsByRange.get(KeyCodec.encodeColumns(row, columns)), Long.MAX_VALUE);
+            }
+
+            private void addCondition(KeyCondition condition, Set<Bytes> keys, RangeSet<Bytes> ranges) {
+                switch (condition) {
+                    case KeyCondition.All _ -> ranges.add(createPrefixRange(Bytes.EMPTY));
+                    case KeyCondition.Equal equal when equal.columns().equals(columns) -> keys.addAll(equal.keys());
+                    case KeyCondition.Equal equal -> equal.keys().forEach(key -> ranges.add(createPrefixRange(key)));
+                    case KeyCondition.Range range -> {
+                        if (!AccessPathEvaluator.isEmpty(range)) {
+                            ranges.add(Range.closedOpen(range.lower(), range.upper()));
+                        }
                     }
                 }
             }
-        }
 
-        private KeyCondition evaluateCondition(Row leftRow) {
-            try {
-                ExpressionCompiler.evaluateAll(leftOperands, leftRow, execution.getContext());
-                return path.evaluate(leftRow, execution.getContext());
-            } catch (SqlException _) {
-                // The join reports this error for each pair that reaches it, which may be any.
-                return KeyCondition.ALL;
+            private KeyCondition evaluateCondition(Row leftRow) {
+                try {
+                    ExpressionCompiler.evaluateAll(leftOperands, leftRow, execution.getContext());
+                    return evaluator.evaluate(leftRow, execution.getContext());
+                } catch (SqlException _) {
+                    // The join reports this error for each pair that reaches it, which may be any.
+                    return KeyCondition.ALL;
+                }
             }
-        }
 
-        private ReadSpec createSpec(Range<Bytes> range) {
-            return access.createSpec(
-                    new KeyCondition.Range(columns, range.lowerEndpoint(), range.upperEndpoint()),
-                    execution.getContext());
+            private KeyCondition createCondition(Range<Bytes> range) {
+                return new KeyCondition.Range(columns, range.lowerEndpoint(), range.upperEndpoint());
+            }
         }
     }
 

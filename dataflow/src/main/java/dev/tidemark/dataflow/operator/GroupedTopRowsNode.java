@@ -24,6 +24,9 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
 
     private static final int SAMPLED_GROUP_COUNT = 3;
 
+    /** The rows past the limit that a write carries of one group. Unlike the head of a queue, an extreme is rarely deleted between a read and its commit. */
+    private static final int GROUP_SLACK_ROW_COUNT = 2;
+
     /** Groups with more rows than this on average, beyond the limit, are large. */
     private static final int MAX_SMALL_GROUP_ROW_COUNT = 100;
 
@@ -74,10 +77,11 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
                 wholeGroupReader = null;
                 hasLargeGroups = true;
             }
-            // The groups share the slack, so that a statement that reads many of them still fits a commit request.
-            int slack = Math.ceilDiv(
-                    execution.getLimits().topRowsSlack(),
-                    Math.max(1, condition.keys().size()));
+            int slack = Math.min(
+                    GROUP_SLACK_ROW_COUNT,
+                    Math.ceilDiv(
+                            execution.getLimits().topRowsSlack(),
+                            Math.max(1, condition.keys().size())));
             List<Operator> readers = condition.keys().stream()
                     .map(key -> topRows.start(
                             execution, new KeyCondition.Equal(condition.columns(), Set.of(key)), limit, slack))

@@ -24,6 +24,7 @@ final class JoinMatcher {
     private final JoinKeys leftKeys;
     private final JoinKeys rightKeys;
     private final @Nullable Evaluator residual;
+    private final @Nullable RangeMatcher ranges;
     private final boolean outputsPairs;
     private final Row nullPadding;
 
@@ -40,6 +41,7 @@ final class JoinMatcher {
                 nullsMatch,
                 join.right().types().size());
         residual = join.residual() == null ? null : ExpressionCompiler.compile(join.residual());
+        ranges = RangeMatcher.create(join);
         outputsPairs = kind == Plan.JoinKind.INNER || kind == Plan.JoinKind.LEFT;
         nullPadding = Row.of(new Object[rightKeys.rowWidth()]);
     }
@@ -59,7 +61,12 @@ final class JoinMatcher {
 
     RowIndex createRightIndex(Execution execution) {
         boolean countsOnly = !outputsPairs && residual == null;
-        return new RowIndex(rightKeys, countsOnly ? RowIndex.Storage.COUNTED : RowIndex.Storage.DECODED, execution);
+        return new RowIndex(
+                rightKeys,
+                countsOnly
+                        ? RowIndex.Storage.COUNTED
+                        : ranges == null ? RowIndex.Storage.DECODED : RowIndex.Storage.SORTED,
+                execution);
     }
 
     /** Returns the key of a left row, or null if it can match nothing. */
@@ -119,7 +126,7 @@ final class JoinMatcher {
     private long joinPairs(Update left, Bytes key, RowIndex index, StatementContext context, List<Update> output) {
         RowBucket bucket = index.getBucket(key);
         long matchCount = bucket.getUnlistedCount();
-        for (Update right : bucket.getEntries()) {
+        for (Update right : selectCandidates(left.row(), bucket, context)) {
             if (rightKeys.isError(right.row())) {
                 addError(left, right, ErrorRows.getError(right.row()), output);
                 continue;
@@ -144,6 +151,10 @@ final class JoinMatcher {
         return matchCount;
     }
 
+    private Iterable<Update> selectCandidates(Row left, RowBucket bucket, StatementContext context) {
+        return ranges == null ? bucket.getEntries() : ranges.selectCandidates(left, bucket, context);
+    }
+
     private void addError(Update left, Update right, SqlError error, List<Update> output) {
         Row columns = outputsPairs ? left.row().concat(right.row().slice(0, rightKeys.rowWidth())) : left.row();
         output.add(new Update(ErrorRows.create(columns, error), Math.multiplyExact(left.diff(), right.diff())));
@@ -163,7 +174,7 @@ final class JoinMatcher {
     /** Counts the matches of {@code left}, and may stop once it has found {@code sufficientCount}. */
     private long countMatches(Row left, RowBucket bucket, long sufficientCount, StatementContext context) {
         long matchCount = bucket.getUnlistedCount();
-        for (Update right : bucket.getEntries()) {
+        for (Update right : selectCandidates(left, bucket, context)) {
             if (matchCount >= sufficientCount) {
                 break;
             }

@@ -5,6 +5,7 @@ import dev.tidemark.core.Update;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ final class RowBucket {
 
     /** The rows that a join needs only the number of. */
     private long unlistedCount;
+
+    private @Nullable SortedRows sortedRows;
 
     List<Update> getEntries() {
         return entries;
@@ -36,13 +39,29 @@ final class RowBucket {
         unlistedCount += diff;
     }
 
+    /** Returns the entries in the structure that {@code factory} creates on the first call, and keeps that current. */
+    SortedRows getSortedRows(Supplier<SortedRows> factory) {
+        if (sortedRows == null) {
+            sortedRows = factory.get();
+            entries.forEach(sortedRows::add);
+        }
+        return sortedRows;
+    }
+
     void add(Update update) {
+        if (sortedRows != null) {
+            sortedRows.add(update);
+        }
+        addEntry(update);
+    }
+
+    private void addEntry(Update update) {
         if (positions == null && update.diff() < 0) {
             List<Update> appended = List.copyOf(entries);
             entries.clear();
             positions = new Object2IntOpenHashMap<>(appended.size() + 1);
             positions.defaultReturnValue(-1);
-            appended.forEach(this::add);
+            appended.forEach(this::addEntry);
         }
         int position = positions == null ? -1 : positions.putIfAbsent(update.row(), entries.size());
         if (positions == null || position < 0) {

@@ -22,6 +22,8 @@ final class RowIndex implements AutoCloseable {
     enum Storage {
         /** The row itself, for rows that are probed often. */
         DECODED,
+        /** The row itself, which may also be in {@link SortedRows}. */
+        SORTED,
         /** Only the encoding, for rows that are rarely needed again. */
         ENCODED,
         /** Only the number of rows, apart from error rows. */
@@ -99,7 +101,9 @@ final class RowIndex implements AutoCloseable {
         int previousSize = bucket.getEntries().size();
         bucket.add(storage == Storage.ENCODED ? new Update(Row.wrapEncoded(row.getEncoded()), update.diff()) : update);
         int size = bucket.getEntries().size();
-        long rowBytes = storage == Storage.ENCODED ? 96 + row.getEncoded().length : Execution.estimateBytes(row);
+        long rowBytes = storage == Storage.ENCODED
+                ? 96 + row.getEncoded().length
+                : Execution.estimateBytes(row) + (storage == Storage.SORTED ? SortedRows.ENTRY_BYTES : 0);
         account.reserveBytes((size - previousSize) * rowBytes);
         return Math.max(size, 1) - Math.max(previousSize, 1);
     }

@@ -31,7 +31,7 @@ final class TopKCompiler {
     Node compile(List<Integer> keyColumns, Supplier<Node> wholeInput) {
         if (topK.input() instanceof Plan.Scan scan && !compiler.isPrimaryKeyScan(scan)) {
             TableDefinition table = catalog.getTable(scan.tableId());
-            List<SortKey> order = RowOrder.appendColumns(topK.order(), table.primaryKey());
+            List<SortKey> order = createScanOrder(table);
             return createNode(
                     compiler.compileScan(scan, keyColumns, access -> compileScanReader(access, order)),
                     order,
@@ -55,6 +55,15 @@ final class TopKCompiler {
                 new TopRowsNode(compiler.createAccess(driver, List.of()), scanOrder, window, pipeline),
                 order,
                 scanOrder.size());
+    }
+
+    /** Breaks ties by the primary key, in the direction in which an index yields it, so that a read ends at the limit and not after all ties. */
+    private List<SortKey> createScanOrder(TableDefinition table) {
+        List<SortKey> order = topK.order().stream()
+                .filter(key -> !topK.groupColumns().contains(key.column()))
+                .toList();
+        return RowOrder.appendColumns(
+                order, table.primaryKey(), !order.isEmpty() && order.stream().allMatch(SortKey::descending));
     }
 
     /** Lets the replicas rank the rows of a query that sorts by expressions over one table. */

@@ -45,7 +45,7 @@ public final class PlanPrinter {
 
     private int computedColumnCount;
 
-    private record CorrelatedPath(AccessPath path, List<String> leftColumnNames) {}
+    private record CorrelatedPath(List<AccessPath> paths, List<String> leftColumnNames) {}
 
     /** One operator: its first line, its further lines, its inputs and the names of its output columns. */
     private record Node(String title, List<String> details, List<Node> inputs, List<String> columnNames) {}
@@ -172,8 +172,15 @@ public final class PlanPrinter {
         List<Integer> lookupColumns = findLookupColumns(table, access, joinKeysByScan.getOrDefault(scan, List.of()));
         CorrelatedPath correlated = correlatedPathsByScan.get(scan);
         if (correlated != null) {
-            lookupColumns = correlated.path().getColumns();
-            details = new ArrayList<>(formatAccessPath(correlated.path(), names, correlated.leftColumnNames()));
+            lookupColumns = correlated.paths().getFirst().getColumns();
+            details = new ArrayList<>();
+            for (int index = 0; index < correlated.paths().size(); index++) {
+                AccessPath path = correlated.paths().get(index);
+                if (index > 0) {
+                    details.add("Or using " + findIndexName(table, path.getColumns()));
+                }
+                details.addAll(formatAccessPath(path, names, correlated.leftColumnNames()));
+            }
         }
         if (!lookupColumns.isEmpty()) {
             method = "Join lookup";
@@ -310,7 +317,7 @@ public final class PlanPrinter {
         if (CorrelatedAccess.find(join, catalog) instanceof CorrelatedAccess access) {
             Plans.visitNodes(
                     join.right(),
-                    node -> correlatedPathsByScan.put(node, new CorrelatedPath(access.path(), left.columnNames())));
+                    node -> correlatedPathsByScan.put(node, new CorrelatedPath(access.paths(), left.columnNames())));
         }
         Node right = describePlan(join.right());
         List<String> names = Relations.concat(left.columnNames(), right.columnNames());

@@ -23,15 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An access path for the right input of a join that depends on the left row, such as the range of
- * {@code e.at BETWEEN s.departure AND s.arrival}. A pair whose right row lies outside the path neither matches nor fails,
+ * {@code e.at BETWEEN s.departure AND s.arrival}. A pair whose right row lies outside all paths neither matches nor fails,
  * provided that all {@code leftOperands} can be evaluated. The join may therefore hold any superset of the paths' rows.
  *
- * @param path its expressions read the left row
+ * @param paths their expressions read the left row. There are several for an OR over different indexes.
  * @param leftOperands the parts of the conditions that read nothing but the left row
- * @param join the original join, with a residual that evaluates the conditions behind {@code path} first
- * @param refinesKeys whether an index also serves the join's keys, which {@code path} narrows further
+ * @param join the original join, with a residual that evaluates the conditions behind {@code paths} first
+ * @param refinesKeys whether an index also serves the join's keys, which the path narrows further
  */
-public record CorrelatedAccess(AccessPath path, List<Expression> leftOperands, Plan.Join join, boolean refinesKeys) {
+public record CorrelatedAccess(
+        List<AccessPath> paths, List<Expression> leftOperands, Plan.Join join, boolean refinesKeys) {
     /** Returns null unless the right input is a selection that cannot fail, and a path reads less of it than the keys do. */
     public static @Nullable CorrelatedAccess find(Plan.Join join, Catalog catalog) {
         if (join.residual() == null || join.kind() == Plan.JoinKind.FULL) {
@@ -105,9 +106,16 @@ public record CorrelatedAccess(AccessPath path, List<Expression> leftOperands, P
                     table,
                     Lists.transform(LinearPlan.createColumns(right.source().types()), Column.class::cast)));
             AccessPathSelector.Read byKeys = selector.selectRead(keyPredicates);
-            AccessPathSelector.Read read = selector.selectRead(
-                    Relations.concat(Relations.mapAll(conditions, this::toPredicate), keyPredicates));
-            if (read.path().equals(byKeys.path())) {
+            List<Expression> predicates =
+                    Relations.concat(Relations.mapAll(conditions, this::toPredicate), keyPredicates);
+            List<AccessPath> splitPaths =
+                    Lists.transform(selector.selectReads(predicates), AccessPathSelector.Read::path);
+            boolean canSplit =
+                    !refinesKeys && !splitPaths.contains(byKeys.path()) && !splitPaths.contains(new AccessPath.Full());
+            List<AccessPath> paths = canSplit
+                    ? splitPaths
+                    : List.of(selector.selectRead(predicates).path());
+            if (paths.contains(byKeys.path())) {
                 return null;
             }
             Relations.concat(right.conjuncts(), right.outputs()).forEach(this::addContextCalls);
@@ -120,7 +128,10 @@ public record CorrelatedAccess(AccessPath path, List<Expression> leftOperands, P
                             ? leftOperands.get(-1 - index)
                             : node;
             return new CorrelatedAccess(
-                    Plans.mapAccessPath(read.path(), expression -> Expressions.rewrite(expression, restorer)),
+                    paths.stream()
+                            .map(path ->
+                                    Plans.mapAccessPath(path, expression -> Expressions.rewrite(expression, restorer)))
+                            .toList(),
                     List.copyOf(leftOperands),
                     new Plan.Join(join.kind(), join.left(), join.right(), join.keys(), residual),
                     refinesKeys);

@@ -4,6 +4,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.Relation;
@@ -94,6 +95,17 @@ final class CostModel {
             }
         }
         double rowsPerLookup = estimateRowsPerLookup(join.right(), keyIds);
+        if (!hasKeys
+                && JoinRanges.find(Expressions.combineConjuncts(join.conditions()), rightIds)
+                        instanceof JoinRanges ranges
+                && ranges.isBounded()) {
+            hasKeys = true;
+            rowsPerLookup = ranges.ranges().stream()
+                    .mapToDouble(range -> Math.max(
+                            ROWS_PER_INDEX_KEY,
+                            estimateRowsPerLookup(join.right(), ColumnSets.collectIds(List.of(range.column())))))
+                    .sum();
+        }
         double matchCount =
                 hasKeys ? Math.min(right.rowCount(), Math.min(rowsPerLookup, ROWS_PER_KEY_PREFIX)) : right.rowCount();
         double rowCount = left.rowCount()
