@@ -3,7 +3,6 @@ package dev.tidemark.sql.binder;
 import dev.tidemark.sql.catalog.ResultColumn.Origin;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
-import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
@@ -64,11 +63,9 @@ public record BoundQuery(
         return new BoundQuery(rows.relation(), names, outputs, rows.order(), origins);
     }
 
-    /** Returns every id that the query defines or reads. */
-    BitSet collectAllIds() {
-        BitSet ids = Relations.collectAllIds(relation);
-        ids.or(ColumnSets.collectIds(Relations.concat(outputs, Relations.getSortKeys(order))));
-        return ids;
+    /** Returns the ids of the columns of enclosing queries that the query reads. */
+    BitSet collectOuterIds() {
+        return Relations.collectOuterIds(relation, Relations.concat(outputs, Relations.getSortKeys(order)));
     }
 
     /** {@code mapper} must map a column to a column. */

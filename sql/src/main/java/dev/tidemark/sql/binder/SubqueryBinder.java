@@ -171,7 +171,7 @@ final class SubqueryBinder {
             return query;
         }
         BitSet outerIds = binder.getScope().collectOwnIds();
-        if (query.collectAllIds().intersects(outerIds)) {
+        if (query.collectOuterIds().intersects(outerIds)) {
             return calls.repeatCalls(query, outerIds, binder.getClause()::createRowIdentity);
         }
         calls.cacheCalls(query);

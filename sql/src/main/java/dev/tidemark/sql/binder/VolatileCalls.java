@@ -25,7 +25,7 @@ final class VolatileCalls {
     private static final String ASCENDING_FUNCTION_PREFIX = "uuidv7(";
     private static final Expression NO_ROW_NUMBER = new Constant(0L, SqlType.INT8);
 
-    /** For each call site in a query that keeps its values, the ids that this query mentions. */
+    /** For each call site in a query that keeps its values, the outer columns that this query reads. */
     private final Map<Integer, BitSet> cachedQueryIdsByCallSite = new HashMap<>();
 
     private int callSiteCount;
@@ -78,7 +78,7 @@ final class VolatileCalls {
     /** Makes the calls in {@code query} keep their values until an outer column that it reads changes. */
     void cacheCalls(BoundQuery query) {
         if (!isEmpty()) {
-            BitSet ids = query.collectAllIds();
+            BitSet ids = query.collectOuterIds();
             collectCallSites(query).forEach(callSite -> cachedQueryIdsByCallSite.putIfAbsent(callSite, ids));
         }
     }

@@ -113,9 +113,15 @@ public final class Relations {
 
     /** Returns whether the tree reads a column that it does not define. */
     public static boolean isCorrelated(Relation relation) {
+        return !collectOuterIds(relation, List.of()).isEmpty();
+    }
+
+    /** Returns the ids that the tree or {@code outputs} read and that the tree does not define. */
+    public static BitSet collectOuterIds(Relation relation, List<Expression> outputs) {
         BitSet ids = collectAllIds(relation);
-        visitNodes(relation, node -> ids.andNot(ColumnSets.collectIds(getDefinedColumns(node))));
-        return !ids.isEmpty();
+        ids.or(ColumnSets.collectIds(outputs));
+        visitNodes(relation, node -> getDefinedColumns(node).forEach(column -> ids.clear(column.index())));
+        return ids;
     }
 
     /** Passes every operator to {@code visitor}, parents first. */

@@ -18,6 +18,8 @@ SELECT count(DISTINCT found) FROM (SELECT EXISTS (SELECT FROM bays b WHERE b.id 
 SELECT count(DISTINCT (SELECT random() WHERE x > 0)) FROM (SELECT 1 FROM parcels UNION ALL SELECT 1 FROM bays UNION ALL VALUES (1), (1)) q(x)
 SELECT count(DISTINCT r) FROM (SELECT (SELECT random() WHERE count(p.id) > 0) r FROM parcels p GROUP BY p.id % 10) q
 WITH drawn AS (SELECT random() AS v) SELECT count(DISTINCT (SELECT v FROM drawn WHERE p.hub >= 0)) FROM parcels p
+WITH drawn AS (SELECT id, random() AS v FROM parcels) SELECT count(*) FROM drawn a WHERE v = (SELECT b.v FROM drawn b WHERE b.id = a.id)
+WITH drawn AS (SELECT id, random() AS v FROM parcels) SELECT count(*) FROM drawn a, LATERAL (SELECT FROM drawn b WHERE b.v = a.v) z
 WITH drawn AS (SELECT p.id, random() AS v FROM parcels p JOIN bays b USING (hub)) SELECT count(*) FROM drawn a JOIN drawn b USING (id, v)
 WITH drawn AS (SELECT id FROM parcels WHERE random() < 0.5) SELECT count(*) = (SELECT count(*) FROM drawn) FROM parcels p WHERE EXISTS (SELECT FROM drawn d WHERE d.id = p.id)
 SELECT bool_and(v < (SELECT min(b.id + v) FROM bays b WHERE b.id > v)) FROM (SELECT random() AS v FROM parcels JOIN bays USING (hub)) q
