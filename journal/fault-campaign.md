@@ -257,6 +257,9 @@ stopped on a feature that was still missing, or on a [false alarm](history-check
 |---|---|---|---|---|
 | 482cdce, without `alter_table` and `for_update` | Local, `--retention 20` | 47,328 | 9, with `long_pause` twice, `long_log_outage` and `overlap` | 0 |
 | 6028c0f | Local, `--retention 20` | 46,502 | 8, with `long_partition`, `long_worker_outage` and the disk faults | 0 |
+| fdbdbd9 | Local, `--retention 20` | 24,519 | `clock_jump` 8 times, once by +174 s on the leader; no timed id was refused early | 0 |
+| 685d737 | Local, `--retention 20` | 29,920 | 8, with `long_pause`, `long_log_outage` and `overlap` | 0 |
+| 685d737 | The fault run of `.ci/run`, on 2 cores, with the default JIT | 2,972 | 1 `overlap` | 0 |
 | 18716c2, without `alter_table` and `resubmitted_ddl` | Separate machines of 8 cores, TLS | 96,548 | Power loss of all nodes 4 times, once during a partition, and of each node once | 0 |
 | 6028c0f | The same | 126,113 | The same, with two nodes losing power 5 s apart | 0 |
 
