@@ -91,7 +91,7 @@ public final class ExecutablePlan {
     }
 
     /** Returns whether the workers will likely return few rows: the statement reads by equality, or only sums one scan. */
-    boolean readsFewRows() {
+    public boolean readsFewRows() {
         return readsFewRows;
     }
 

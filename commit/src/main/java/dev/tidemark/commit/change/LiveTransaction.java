@@ -160,9 +160,9 @@ public final class LiveTransaction implements AutoCloseable {
         return output;
     }
 
-    /** Returns whether {@link #tryEvaluateQuery} is likely to succeed for {@code plan}. */
-    public boolean mayCarryQuery(ExecutablePlan plan) {
-        return plan.readsFewRows() && !hasDeferredProbes && source.hasRoomForQuery();
+    /** Returns whether {@link #tryEvaluateQuery} can succeed for a query that reads few rows. */
+    public boolean mayCarryQuery() {
+        return !hasDeferredProbes && source.hasRoomForQuery();
     }
 
     /** Returns the rows that {@code opener} computes from what the next statement would see, and validates them at the commit. */

@@ -14,6 +14,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
@@ -70,10 +71,23 @@ final class ClusterTransaction implements Transaction {
 
     private UpdateCursor runValidatedQuery(Statement statement) {
         Workspace current = openWorkspace();
+        ExecutablePlan plan = statement.planner().apply(current.getLive().getCatalog());
+        if (plan.readsFewRows()) {
+            return runValidatedQuery(current, statement, plan, true);
+        }
+        long startRowCount = state.getSource().getScannedRowCount();
+        return Cursors.withCloseAction(
+                runValidatedQuery(
+                        current, statement, plan, services.cheapPlans().contains(plan)),
+                () -> services.cheapPlans().recordRun(plan, state.getSource().getScannedRowCount() - startRowCount));
+    }
+
+    /** A cheap query is evaluated like a write, so that the sequencer can validate it. Any other streams its rows. */
+    private UpdateCursor runValidatedQuery(
+            Workspace current, Statement statement, ExecutablePlan plan, boolean isCheap) {
         LiveTransaction live = current.getLive();
-        ExecutablePlan plan = statement.planner().apply(live.getCatalog());
         int index = bufferedSteps.size();
-        if (live.mayCarryQuery(plan)) {
+        if (isCheap && live.mayCarryQuery()) {
             StatementOutput output = evaluateNext(current, statement, live::tryEvaluateQuery);
             if (output != null) {
                 bufferedSteps.add(new Step(statement, null, false));

@@ -32,6 +32,7 @@ record Services(
         SequenceCache sequences,
         SentPlans sentPlans,
         RecentChanges recentChanges,
+        CheapPlans cheapPlans,
         Set<HistoryHold> holds,
         Cancellation shutdown) {
     static Services create(
@@ -57,6 +58,7 @@ record Services(
                 new SequenceCache(sequencer, platform),
                 new SentPlans(),
                 new RecentChanges(resources.memory()),
+                new CheapPlans(),
                 ConcurrentHashMap.newKeySet(),
                 new Cancellation());
     }

@@ -188,6 +188,9 @@ class CommitScenarioTest {
                 "SELECT branch FROM accounts WHERE id = 1 LIMIT 21",
                 "SELECT count(*) FROM accounts",
                 "SELECT max(account_id) FROM holds",
+                "SELECT max(branch) FROM accounts",
+                "SELECT id FROM accounts WHERE balance >= 0",
+                "SELECT branch FROM accounts ORDER BY balance LIMIT 1",
                 "UPDATE accounts SET code = 7 WHERE id = 1 RETURNING code"
             })
     void hotCounterInTransactionBlockNeedsOneAttempt(String otherStatement) {
@@ -198,6 +201,8 @@ class CommitScenarioTest {
         runToCompletion(() -> {
             client.executeWrite("INSERT INTO accounts VALUES (1, 0, 0)");
             session.connect();
+            // The first run tells the gateway that a scan is cheap.
+            session.runInteractively(otherStatement).close();
             Transaction transaction = session.runInteractively(increment, otherStatement);
             client.executeWrite(increment);
 
