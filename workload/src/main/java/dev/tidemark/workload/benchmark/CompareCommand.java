@@ -41,6 +41,8 @@ public final class CompareCommand implements Callable<Integer> {
     /** Unreported sweeps on each server, after which the JVMs have compiled the code of a sweep. */
     private static final int WARM_UP_SWEEP_COUNT = 2;
 
+    private static final List<Integer> TPCB_SCALES = List.of(1, 10);
+
     @Mixin
     ClusterOptions clusterOptions = new ClusterOptions();
 
@@ -71,7 +73,7 @@ public final class CompareCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "COUNT",
             description =
-                    "Session counts to try; each server repeats a microbenchmark with its best, and dispatch with each (default: ${DEFAULT-VALUE}).")
+                    "Session counts to try; each server repeats a microbenchmark with its best, and dispatch and tpcb with each (default: ${DEFAULT-VALUE}).")
     List<Integer> sessionCounts = List.of(32, 256, 1024);
 
     @Option(names = "--tidemark-sessions", description = "Sessions of freight on Tidemark (default: ${DEFAULT-VALUE}).")
@@ -90,10 +92,12 @@ public final class CompareCommand implements Callable<Integer> {
         MICRO,
         SWEEP,
         RATE,
-        DISPATCH
+        DISPATCH,
+        TPCB
     }
 
-    private record Server(Dialect dialect, MicroRunner micro, FreightRunner freight, DispatchRunner dispatch) {}
+    private record Server(
+            Dialect dialect, MicroRunner micro, FreightRunner freight, DispatchRunner dispatch, TpcbRunner tpcb) {}
 
     @Override
     public Integer call() throws SQLException, IOException {
@@ -117,6 +121,7 @@ public final class CompareCommand implements Callable<Integer> {
                     case SWEEP -> compareSweeps(servers);
                     case RATE -> compareRates(servers);
                     case DISPATCH -> compareDispatch(servers);
+                    case TPCB -> compareTpcb(servers);
                 }
             }
         }
@@ -129,7 +134,8 @@ public final class CompareCommand implements Callable<Integer> {
                 database.getDialect(),
                 new MicroRunner(database, options, violations),
                 new FreightRunner(url, scale, freightSessionCount, options, violations),
-                new DispatchRunner(database, dispatchOptions, options.timing, violations));
+                new DispatchRunner(database, dispatchOptions, options.timing, violations),
+                new TpcbRunner(database, options, violations));
     }
 
     private void compareMicrobenchmarks(List<Server> servers) throws SQLException, IOException {
@@ -225,6 +231,28 @@ public final class CompareCommand implements Callable<Integer> {
         }
         for (Server server : servers) {
             server.dispatch.checkTables();
+        }
+    }
+
+    private void compareTpcb(List<Server> servers) throws SQLException, IOException {
+        for (int branchCount : TPCB_SCALES) {
+            for (Server server : servers) {
+                server.tpcb.loadTables(branchCount);
+            }
+            for (int sessionCount : sessionCounts) {
+                String work = "TPC-B at scale %d (%d sessions)".formatted(branchCount, sessionCount);
+                Row rate = addRow(work, "per s");
+                Row retried = addRow(work + ", retried", "%");
+                Row failed = addRow(work + ", failed", "transactions");
+                for (int repeat = 0; repeat < repeatCount; repeat++) {
+                    for (Server server : servers) {
+                        TpcbRunner.Result result = server.tpcb.runTrial(sessionCount, common.seed + 2L * repeat);
+                        rate.addValue(server.dialect, result.ratePerSecond());
+                        retried.addValue(server.dialect, result.getRetriedPercent());
+                        failed.addValue(server.dialect, result.failedCount());
+                    }
+                }
+            }
         }
     }
 

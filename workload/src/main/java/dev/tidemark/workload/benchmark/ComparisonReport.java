@@ -28,15 +28,16 @@ record ComparisonReport(List<Row> rows, List<String> violations) implements Repo
                 "| Work | Unit | Tidemark, median (range) | PostgreSQL, median (range) | Tidemark / PostgreSQL |");
         output.println("|---|---|---|---|---|");
         for (Row row : rows) {
+            double ratio = Quantiles.median().compute(row.tidemark)
+                    / Quantiles.median().compute(row.postgresql);
             output.printf(
                     Locale.ROOT,
-                    "| %s | %s | %s | %s | %.2f |%n",
+                    "| %s | %s | %s | %s | %s |%n",
                     row.work,
                     row.unit,
                     formatValues(row.tidemark),
                     formatValues(row.postgresql),
-                    Quantiles.median().compute(row.tidemark)
-                            / Quantiles.median().compute(row.postgresql));
+                    Double.isFinite(ratio) ? String.format(Locale.ROOT, "%.2f", ratio) : "");
         }
     }
 

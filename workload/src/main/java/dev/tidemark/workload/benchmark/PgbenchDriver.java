@@ -58,33 +58,44 @@ record PgbenchDriver(Path pgbench, ClusterUrl url, Dialect dialect, Trial trial)
         }
     }
 
-    private void runProcess(Path script, int hostIndex, int sessionCount) throws IOException {
+    /** Runs {@code pgbench} against one host of {@code url}, in atomic mode if {@code isAtomic}, and returns its output. */
+    static String runPgbench(Path pgbench, ClusterUrl url, int hostIndex, boolean isAtomic, List<String> arguments)
+            throws IOException {
         Map<String, String> environment = new HashMap<>();
         url.credentials().forEach((name, value) -> environment.put("PG" + name.toUpperCase(Locale.ROOT), value));
-        if (dialect == Dialect.TIDEMARK && trial.benchmark() == Microbenchmark.ATOMIC_BATCH) {
+        if (isAtomic) {
             environment.put("PGOPTIONS", "-c tidemark.pipeline_mode=atomic");
         }
-        Subprocess.runCommand(
+        List<String> command = new ArrayList<>(List.of(pgbench.toString()));
+        command.addAll(arguments);
+        command.add(url.jdbcUrls().get(hostIndex).substring("jdbc:".length()));
+        return Subprocess.runCommand(command, environment);
+    }
+
+    /** Returns the threads of the process that runs {@code sessionCount} sessions against one host of {@code url}. */
+    static int chooseThreadCount(ClusterUrl url, int sessionCount) {
+        return Math.min(
+                sessionCount, Math.max(Math.ceilDiv(4, url.jdbcUrls().size()), sessionCount / SESSIONS_PER_THREAD));
+    }
+
+    private void runProcess(Path script, int hostIndex, int sessionCount) throws IOException {
+        runPgbench(
+                pgbench,
+                url,
+                hostIndex,
+                dialect == Dialect.TIDEMARK && trial.benchmark() == Microbenchmark.ATOMIC_BATCH,
                 List.of(
-                        pgbench.toString(),
                         "--no-vacuum",
                         "--file=" + script,
                         "--protocol=" + (trial.client() == ClientKind.PGBENCH_PREPARED ? "prepared" : "simple"),
                         "--client=" + sessionCount,
-                        "--jobs="
-                                + Math.min(
-                                        sessionCount,
-                                        Math.max(
-                                                Math.ceilDiv(4, url.jdbcUrls().size()),
-                                                sessionCount / SESSIONS_PER_THREAD)),
+                        "--jobs=" + chooseThreadCount(url, sessionCount),
                         "--time=" + trial.warmup().plus(trial.duration()).toSeconds(),
                         "--random-seed=" + (Math.abs(trial.seed()) * 1000 + hostIndex),
                         "--define=sequence=0",
                         "--define=first_session=" + hostIndex * trial.sessionCount(),
                         "--log",
-                        "--log-prefix=" + script.resolveSibling("log" + hostIndex),
-                        url.jdbcUrls().get(hostIndex).substring("jdbc:".length())),
-                environment);
+                        "--log-prefix=" + script.resolveSibling("log" + hostIndex)));
     }
 
     private String formatScript() {
