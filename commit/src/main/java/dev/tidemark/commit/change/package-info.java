@@ -10,6 +10,9 @@
  *   <tr><td>small</td><td>every row it read, in a working set</td><td>update those rows, evaluate again in memory</td></tr>
  *   <tr><td>large</td><td>live dataflows and a description of its reads</td><td>feed the new updates to the dataflows</td></tr>
  * </table>
+ *
+ * <p>A statement that is answered before the commit keeps a {@link dev.tidemark.commit.change.ReceivedResult}, which every later
+ * evaluation must give again. A query that may be large is a {@link dev.tidemark.commit.change.StreamedQuery} instead.
  */
 @NullMarked
 package dev.tidemark.commit.change;

@@ -7,7 +7,7 @@
  * <tr><td>B, blind write<td>a write whose text reads no table
  * <tr><td>R, read-dependent write<td>any other write
  * <tr><td>queued<td>accepted, but neither evaluated nor answered; queued statements share one commit round
- * <tr><td>buffered<td>evaluated and answered, but not committed
+ * <tr><td>buffered<td>evaluated at the snapshot and answered, but not committed; the commit validates its result
  * </table>
  *
  * <p>Queueing is invisible to the client: results, errors and the effects of protocol messages are those of running each

@@ -1,0 +1,90 @@
+# Results before the commit
+
+## Problem
+
+Drivers send Sync when they like, so only BEGIN ... COMMIT makes a batch one unit. There the client receives each result before the
+commit, and the server can no longer evaluate the statement again in private. Release 0.2.0 refused read-dependent writes inside
+BEGIN, and failed a commit if any row that a query had read had changed.
+
+## What a commit checks
+
+| Option | A hot counter | Verdict |
+|---|---|---|
+| Row locks | Serializes on the client's round trips and the replication round | Rejected unbuilt: no statement may hold a lock |
+| The read set is unchanged, as in 0.2.0 | Aborts whenever another transaction increments it | Rejected |
+| The received results are unchanged (chosen) | Commits, unless the client saw its value | A result is a row count and a 128-bit sum of row hashes, so retractions maintain it and a request carries about 25 bytes |
+
+An answered statement stays in its `LiveTransaction`, and the one place that finishes a statement compares the result. The gateway's
+catch-up and the sequencer's fold as a whole therefore needed no code of their own; the folds by row and from the changes have one
+comparison each.
+
+**Savepoints.** An undone write must be validated against the state that it saw, and later undone statements against its changes. We
+considered a pseudo-statement whose changes are the inverse of the undone ones. It would have had to mirror every correction of a
+stage, so statements have a discard index instead, after which the overlay reverts them. The ROLLBACK TO is a statement of its own:
+without it, a query between two rollbacks has no unambiguous position.
+
+## Queries
+
+| Option | Cost | Used for |
+|---|---|---|
+| Evaluate like a write, and carry the rows | No streaming, column pruning or parallel join; state is kept until COMMIT | Look-ups, totals, and queries whose last run examined at most 1,024 rows |
+| Stream once and keep the read set. After a change, resume a stateless dataflow, or evaluate again and compare digests | A mismatch and a reservation when its reads change | All others |
+
+- Evaluating every query like a write was rejected unbuilt: psycopg wraps each export and report in BEGIN.
+- We expected `resume` to work for every plan. It needs indexes below each aggregate, LIMIT and join, so the others are scanned once more.
+- Hydrating such a query at the snapshot and requiring an empty difference would need no digest. It is unsound: a LIMIT without ORDER BY
+  may pick other rows than the client received.
+- A streamed query sees its transaction's own changes, so a fold that alters those can alter its result although no committed update
+  matches its reads. The sequencer checks the old and new effects against them.
+- At first only the plan decided. A scan of a 10-row table beside a hot counter then raced for wide reservations, so the gateway now
+  remembers which plans ran cheaply.
+
+64 sessions, each running one query and `UPDATE c SET n = n + 1 WHERE id = 1` between BEGIN and COMMIT, for 6 s; three nodes and pgbench on
+4 cores of an overloaded machine, one run each after warm-up. Rates are rough, and no transaction failed.
+
+| Query | Per s, by plan only | Mismatches | Per s, with the last run | Mismatches |
+|---|---|---|---|---|
+| `SELECT id FROM c WHERE name <> 'x'` | 128 | 5,029 | 2,040 | 0 |
+| `SELECT max(name) FROM c` | 124 | 6,943 | 1,589 | 0 |
+| `SELECT name FROM c ORDER BY id LIMIT 1` | 148 | 6,215 | 1,726 | 0 |
+| `SELECT name FROM c WHERE id = 1` | 2,730 | 0 | 3,886 | 0 |
+
+## Needless aborts that we found
+
+The simulation requires a changed result for each 40001, but its model has neither of these.
+
+- **Sort keys that are not selected** were part of the hashed rows, so `ORDER BY n` aborted on a hot `n`. Small results now hash ranks.
+- **Sequence values** were reused in the order of arrival, which changes when a source row does. Reusing them by the row's hash was not
+  enough, because the row still had its unused columns; the plan now drops those first.
+
+## FOR UPDATE
+
+| Where a lock is recorded | Verdict |
+|---|---|
+| A write that leaves the row as it is | Rejected unbuilt: every catch-up consolidates it away |
+| A system table of locks | Rejected unbuilt: it survives a change of leader, but needs expiry and a write per row |
+| The sequencer's memory (chosen) | No stored format. What it has forgotten counts as a conflict, so a change of leader aborts the open lockers |
+
+Locking what the statement *read* would have needed no planner work, but `ORDER BY id LIMIT 1` would lock the table. Each clause gets a
+second plan for its rows instead, and both plans break the ties of a LIMIT by primary key.
+
+## Blind writes before a staged one
+
+A stage had one timestamp, so in a split pipeline both transactions got it. Two log entries would let a change of leader commit the
+first alone. Logging the blind writes as ordinary changes works only while they are small. A stage now has a second part, which replicas
+validate together with the first and commit one timestamp later in the same entry.
+
+## TPC-B
+
+At scale 1 with 512 sessions, 109,878 transactions took no mismatch and no reservation. About 0.26% were retried, which is the chance that
+another transaction changes the account whose balance the script selects. A profile of the node that was leader and only gateway was flat:
+
+| Share of its samples | Work |
+|---|---|
+| 16% | `send` and `recv`: the script has seven round trips |
+| 9% | Three index look-ups on its worker. The SELECT is answered from the rows that the UPDATE read |
+| 5% | Building and sending the commit request |
+| 5% | The sequencer, of which folding by row is about half |
+
+pgbench adds its primary keys after loading, so they are secondary indexes and each look-up asks every partition. A cache from key to
+partition would save that for tellers and branches. We did not build it: on three nodes it could gain at most about 4%.
