@@ -2,6 +2,7 @@ package dev.tidemark.systemtests.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.Limits;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -233,6 +234,23 @@ class AtomicTransactionTest extends ProtocolFixture {
 
         assertThat(client.runQuery("COMMIT")).isEqualTo(COMMITTED);
         assertThat(readTable()).isEqualTo("0=2 100=1 101=1");
+    }
+
+    /** The changes of such a write are only in its stage, so the rollback keeps only the range of keys that the transaction used. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "-1, true"})
+    void rollsBackWriteThatIsTooLargeToKeep(int changedId, boolean commits) {
+        observer.runQuery(formatInsert(-1));
+        client.runQuery("BEGIN; SELECT v FROM t WHERE id = 0; SAVEPOINT s");
+        assertThat(client.runQuery("INSERT INTO t SELECT n, -1 FROM generate_series(100, "
+                        + (Limits.MAX_READABLE_WRITE_ROWS + LARGE_ROW_COUNT) + ") AS n"))
+                .doesNotContain("E(");
+        assertThat(client.runQuery("ROLLBACK TO s; UPDATE t SET v = v + 7 WHERE id = -1"))
+                .isEqualTo("C(ROLLBACK) C(UPDATE 1) Z(T)");
+        observer.runQuery("UPDATE t SET v = v + 1 WHERE id = " + changedId);
+
+        assertThat(client.runQuery("COMMIT")).isEqualTo(commits ? COMMITTED : ABORTED);
+        assertThat(readTable()).isEqualTo(commits ? "-1=8 0=0" : "-1=0 0=1");
     }
 
     @Test
