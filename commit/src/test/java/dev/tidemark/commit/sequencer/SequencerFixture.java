@@ -50,6 +50,7 @@ final class SequencerFixture implements SequencerClock {
             List.of(),
             List.of());
 
+    private final SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
     private final List<LogEntry> entries = new ArrayList<>();
     private ClusterState state = ClusterState.INITIAL
             .apply(new ControlRecord.TopologyChanged(new Topology(1, Map.of(), List.of(List.of(1)))))
@@ -75,6 +76,10 @@ final class SequencerFixture implements SequencerClock {
     @Override
     public long getMonotonicMicros() {
         return nowMicros;
+    }
+
+    long getDeferralCount() {
+        return (long) metrics.deferrals().count();
     }
 
     long getTimestamp() {
@@ -118,7 +123,7 @@ final class SequencerFixture implements SequencerClock {
     }
 
     private Sequencer createSequencer() {
-        return new Sequencer(state, 0, 1 << 20, this, SequencerMetrics.register(new SimpleMeterRegistry()));
+        return new Sequencer(state, 0, 1 << 20, this, metrics);
     }
 
     private void commitEntries() {

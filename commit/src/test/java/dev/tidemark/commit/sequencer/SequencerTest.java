@@ -183,6 +183,23 @@ class SequencerTest {
     }
 
     @Test
+    void endOfAReservationResumesOnlyItsOwnWaiters() {
+        reserve(selectKey(1), 1);
+        SequencerFixture.RequestDraft secondHolder =
+                log.draftInsert(8).withRead(selectKey(2)).withReservation(2);
+        assertResponse(log.draftInsert(2), Committed.class);
+        assertResponse(secondHolder, Mismatch.class);
+        CompletableFuture<SequencerResponse> first = log.draftInsert(1).submit();
+        CompletableFuture<SequencerResponse> second = log.draftInsert(2).submit();
+
+        assertResponse(log.draftInsert(9).withRead(selectKey(1)).withReservation(1), Committed.class);
+
+        assertThat(first).isDone();
+        assertThat(second).isNotDone();
+        assertThat(log.getDeferralCount()).isEqualTo(2);
+    }
+
+    @Test
     void requestFromBeforeStagedCommitGetsNoReservation() {
         long stageId = log.openStage();
         RequestDraft earlier = log.draftInsert(1).withRead(selectAll()).withReservation(7);

@@ -29,7 +29,7 @@ public final class Keyspace {
 
     private volatile Coverage coverage;
     private volatile boolean dropped;
-    private volatile @Nullable DeletedRange deletedRange;
+    private final DeletedRanges deletedRanges = new DeletedRanges();
 
     /** A merge of layers that hold {@code inputBytes}. */
     public record Compaction(long inputBytes, Consumer<IntConsumer> task) {
@@ -92,8 +92,7 @@ public final class Keyspace {
     public RangeScan openScan(long timestamp) {
         scanCosts.recordScan();
         boolean tracksDeletions = options.kind() instanceof ValueKind.Replacing;
-        return new RangeScan(
-                openSnapshot(timestamp), deletedRange, range -> deletedRange = tracksDeletions ? range : null);
+        return new RangeScan(openSnapshot(timestamp), tracksDeletions ? deletedRanges : null);
     }
 
     /** Returns an estimate of the number of keys that the next scan has to sort before it starts. */

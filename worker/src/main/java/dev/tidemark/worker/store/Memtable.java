@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * its keys unordered until a cursor needs them, which for most tables is only when it is flushed.
  */
 public final class Memtable implements Layer {
+    private static final int MAX_EXAMINED_INSERTION_COUNT = 1024;
+
     private final VersionBuffer versions;
     private final KeySkipList orderedKeys;
     private final @Nullable VersionHashTable hashTable;
@@ -18,6 +20,7 @@ public final class Memtable implements Layer {
     // A reader learns from a volatile timestamp that the versions it needs are complete, which also publishes these.
     private long maxTimestamp;
     private int entryCount;
+    private volatile boolean isOrderedByTime = true;
 
     Memtable(boolean hasHashTable) {
         this(hasHashTable, 0, 0);
@@ -36,6 +39,9 @@ public final class Memtable implements Layer {
 
     /** Adds the newest version of {@code key}; a null {@code value} is a tombstone. */
     void put(byte[] key, long timestamp, byte @Nullable [] value) {
+        if (timestamp < maxTimestamp) {
+            isOrderedByTime = false;
+        }
         if (hashTable != null) {
             long keyHash = Keys.getHash(key, key.length);
             int previous = hashTable.findVersion(key, keyHash);
@@ -110,6 +116,26 @@ public final class Memtable implements Layer {
     byte @Nullable [] findEarlierKey(byte[] upperKey) {
         VersionCursor cursor = openOrderedCursor();
         return cursor.moveToNode(orderedKeys.findEarlierNode(upperKey)) ? cursor.copyKey() : null;
+    }
+
+    /** Does the same as {@link Snapshot#findFirstInsertion} for this layer. It gives up past a few insertions. */
+    byte[] findFirstInsertion(long afterTimestamp, byte[] lowerKey, byte[] upperKey) {
+        VersionCursor cursor = new VersionCursor();
+        byte[] firstKey = upperKey;
+        int version = versions.getLastInsertion();
+        for (int count = 0; version != VersionBuffer.NONE; version = versions.getPreviousInsertion(version)) {
+            versions.loadVersion(version, cursor);
+            if (cursor.timestamp <= afterTimestamp) {
+                break;
+            }
+            if (++count > MAX_EXAMINED_INSERTION_COUNT) {
+                return lowerKey;
+            }
+            if (cursor.compareKey(firstKey) < 0 && cursor.compareKey(lowerKey) >= 0) {
+                firstKey = cursor.copyKey();
+            }
+        }
+        return isOrderedByTime ? firstKey : lowerKey;
     }
 
     private VersionCursor openOrderedCursor() {

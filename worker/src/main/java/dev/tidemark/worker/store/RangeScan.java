@@ -1,7 +1,6 @@
 package dev.tidemark.worker.store;
 
 import dev.tidemark.core.Bytes;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,17 +8,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A table that is used as a queue, or whose oldest rows expire, is scanned again and again from a point that precedes
  * millions of tombstones, which must be kept until {@code since} passes them. A range that starts with many tombstones is
- * reported as a {@link DeletedRange}. Within it, later scans read only the layers that were written afterwards. The fact
+ * reported as a {@link DeletedRange}. Within it, later scans read only the layers that were written afterwards,
+ * from the first key that was inserted afterwards. The fact
  * concerns a fixed timestamp, so writes never have to invalidate it.
  */
 public final class RangeScan implements AutoCloseable {
     private static final int MIN_REPORTED_TOMBSTONES = 256;
 
     private final Snapshot snapshot;
-    private final @Nullable DeletedRange knownRange;
-    private final Consumer<DeletedRange> listener;
+    private final @Nullable DeletedRanges ranges;
     private final Cursor allLayers;
     private Cursor cursor;
+    private @Nullable DeletedRange knownRange;
     private boolean hasEntry;
     private boolean hasSought;
     /** While {@link #cursor} omits the layers that {@link #knownRange} covers, the key at which that range ends. */
@@ -30,10 +30,9 @@ public final class RangeScan implements AutoCloseable {
     /** The number of entries of the current range if all of them were tombstones, and otherwise negative. */
     private long leadingTombstoneCount;
 
-    RangeScan(Snapshot snapshot, @Nullable DeletedRange knownRange, Consumer<DeletedRange> listener) {
+    RangeScan(Snapshot snapshot, @Nullable DeletedRanges ranges) {
         this.snapshot = snapshot;
-        this.knownRange = knownRange;
-        this.listener = listener;
+        this.ranges = ranges;
         this.allLayers = snapshot.openCursor();
         this.cursor = allLayers;
     }
@@ -54,11 +53,14 @@ public final class RangeScan implements AutoCloseable {
         if (!isPositioned) {
             resumeKey = null;
             cursor = allLayers;
-            if (knownRange != null && knownRange.appliesTo(lower, snapshot.getTimestamp())) {
+            byte[] startKey = lower.getArray();
+            knownRange = ranges == null ? null : ranges.findRange(lower, snapshot.getTimestamp());
+            if (knownRange != null) {
                 resumeKey = knownRange.upperKey().getArray();
                 cursor = snapshot.openCursorAfter(knownRange.timestamp());
+                startKey = snapshot.findFirstInsertion(knownRange.timestamp(), startKey, resumeKey);
             }
-            hasEntry = cursor.seek(lower.getArray());
+            hasEntry = cursor.seek(startKey);
             hasSought = true;
         }
         return visitEntry();
@@ -99,17 +101,17 @@ public final class RangeScan implements AutoCloseable {
     }
 
     private void finishLeadingTombstones() {
-        boolean continuesPreviousPage = knownRange != null
-                && knownRange.timestamp() == snapshot.getTimestamp()
-                && knownRange.upperKey().equals(lowerKey);
-        // A repeated scan renews the range even on a short page. Otherwise a later page would report one that starts
-        // too late.
-        boolean renewsKnownRange = knownRange != null
-                && (continuesPreviousPage || knownRange.lowerKey().equals(lowerKey));
-        if (leadingTombstoneCount >= (renewsKnownRange ? 1 : MIN_REPORTED_TOMBSTONES)) {
-            Bytes start = knownRange != null && continuesPreviousPage ? knownRange.lowerKey() : lowerKey;
-            Bytes end = Bytes.wrap(isInRange() ? cursor.copyKey() : upperKey);
-            listener.accept(new DeletedRange(start, end, snapshot.getTimestamp()));
+        if (leadingTombstoneCount > 0 && ranges != null) {
+            DeletedRange previousPage = ranges.findPreviousPage(lowerKey, snapshot.getTimestamp());
+            // A repeated scan renews the range even on a short page. Otherwise a later page would report one that
+            // starts too late.
+            boolean renewsRange = previousPage != null
+                    || (knownRange != null && knownRange.lowerKey().equals(lowerKey));
+            if (renewsRange || leadingTombstoneCount >= MIN_REPORTED_TOMBSTONES) {
+                Bytes start = previousPage != null ? previousPage.lowerKey() : lowerKey;
+                Bytes end = Bytes.wrap(isInRange() ? cursor.copyKey() : upperKey);
+                ranges.addRange(new DeletedRange(start, end, snapshot.getTimestamp()));
+            }
         }
         leadingTombstoneCount = -1;
     }

@@ -53,6 +53,23 @@ public final class Snapshot {
     }
 
     /**
+     * Returns a key from {@code lowerKey} to {@code upperKey}, both inclusive, such that no key from {@code lowerKey} to before it
+     * was given a value after {@code afterTimestamp}.
+     */
+    byte[] findFirstInsertion(long afterTimestamp, byte[] lowerKey, byte[] upperKey) {
+        byte[] firstKey = upperKey;
+        for (Layer layer : layers) {
+            if (layer.getMinTimestamp() <= timestamp && layer.getMaxTimestamp() > afterTimestamp) {
+                if (!(layer instanceof Memtable memtable)) {
+                    return lowerKey;
+                }
+                firstKey = memtable.findFirstInsertion(afterTimestamp, lowerKey, firstKey);
+            }
+        }
+        return firstKey;
+    }
+
+    /**
      * Returns a key below {@code upperKey} such that each layer has few entries between the two; it is empty if few entries
      * precede {@code upperKey} at all. Cursors only ascend, so a descending scan reads such windows one after another.
      */

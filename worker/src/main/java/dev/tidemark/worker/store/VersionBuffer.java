@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,8 @@ final class VersionBuffer {
     private static final int KEY_INDEX = 16;
     private static final int KEY_LENGTH = 20;
     private static final int VALUE_LENGTH = 24;
-    private static final int KEY = 28;
+    private static final int PREVIOUS_INSERTION = 28;
+    private static final int KEY = 32;
 
     private final int expectedByteCount;
     // Both arrays are replaced by larger copies. An older copy holds all that was written before a reader loaded it.
@@ -38,6 +40,9 @@ final class VersionBuffer {
 
     private int byteCount = NONE + 1;
     private int keyCount;
+
+    /** The newest version that is no tombstone. Each such version links to the previous one, whatever its key. */
+    private final AtomicInteger lastInsertion = new AtomicInteger(NONE);
 
     /** The first version allocates {@code expectedByteCount} bytes. */
     VersionBuffer(int expectedByteCount) {
@@ -59,6 +64,8 @@ final class VersionBuffer {
         System.arraycopy(key, 0, array, version + KEY, key.length);
         if (value != null) {
             System.arraycopy(value, 0, array, version + KEY + key.length, value.length);
+            INTS.set(array, version + PREVIOUS_INSERTION, lastInsertion.getPlain());
+            lastInsertion.setRelease(version);
         }
         VERSIONS.setRelease(newestVersions, keyIndex, version);
         return version;
@@ -68,6 +75,14 @@ final class VersionBuffer {
     int getNewestVersion(int keyIndex) {
         int[] array = newestVersions;
         return keyIndex < array.length ? (int) VERSIONS.getAcquire(array, keyIndex) : NONE;
+    }
+
+    int getLastInsertion() {
+        return lastInsertion.getAcquire();
+    }
+
+    int getPreviousInsertion(int version) {
+        return getField(records, version, PREVIOUS_INSERTION);
     }
 
     int getKeyIndex(int version) {

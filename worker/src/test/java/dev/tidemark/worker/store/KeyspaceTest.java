@@ -6,6 +6,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.KeyCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -137,6 +139,39 @@ class KeyspaceTest {
             assertThat(directory.findRun(otherRun.getId())).isNull();
         }
         assertThat(countRows()).isEqualTo(8_000);
+    }
+
+    /** Readers of different ages find the head of a queue, into whose deleted part keys are sometimes inserted again. */
+    @Test
+    void scansOfAQueueFindItsHeadAndSkipOldTombstones() {
+        TreeSet<Long> keys = new TreeSet<>();
+        List<Long> heads = new ArrayList<>();
+        long visitedCount = 0;
+        for (long key = 0; key < 10_000; key++) {
+            keys.add(key);
+            keyspace.put(KeyCodec.encode(key).getArray(), 0, new byte[1]);
+        }
+        for (int step = 0; step < 8_000; step++) {
+            boolean inserts = random.nextInt(400) == 0;
+            long key = inserts ? random.nextLong(keys.first() + 1) : keys.pollFirst();
+            if (inserts) {
+                keys.add(key);
+            }
+            keyspace.put(KeyCodec.encode(key).getArray(), (step + 1) * 1_000L, inserts ? new byte[1] : null);
+            heads.add(keys.first());
+            if (step % 3_000 == 2_999) {
+                flushMemtable();
+            }
+            int readStep = Math.max(0, step - random.nextInt(60));
+            try (RangeScan scan = keyspace.openScan((readStep + 1) * 1_000L)) {
+                Cursor entry = scan.startRange(KeyCodec.encode(0L), KeyCodec.encode(Long.MAX_VALUE));
+                for (; entry.isTombstone(); entry = scan.next()) {
+                    visitedCount++;
+                }
+                assertThat(Bytes.wrap(entry.copyKey())).isEqualTo(KeyCodec.encode(heads.get(readStep)));
+            }
+        }
+        assertThat(visitedCount / heads.size()).isLessThan(400);
     }
 
     private int countLayersAfterScans(int scanCount) {
