@@ -28,7 +28,7 @@ public final class FeedServer implements AutoCloseable {
     private static final long RECENT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
     private static final int MAX_POLL_COUNT = 4096;
-    /** The leader sends further cursors to the followers, which deliver one network hop later. */
+    /** The leader sends further cursors of its own host to the followers, which deliver one hop later. */
     private static final int MAX_LEADER_CURSOR_COUNT = 6;
 
     private static final int READER_THREAD_COUNT = 4;

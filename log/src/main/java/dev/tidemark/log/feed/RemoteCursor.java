@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one long poll open, on the leader if possible, and prefetches a bounded number of bytes.
+ * Keeps one long poll open, on the replica that {@link SourceSelector} prefers, and prefetches a bounded number of bytes.
  *
  * <p>The log grows at least every 50 ms, so a longer silence means that the replica is dead, paused, cut off or
  * lagging. The cursor then hedges: it polls all replicas and continues with the first that delivers. No request is
@@ -33,8 +33,6 @@ final class RemoteCursor implements LogFeed.Cursor {
     private static final long RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** How long the other replicas have to deliver an entry that one replica has discarded. */
     private static final long TRUNCATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    /** How long the cursor ignores redirects to a replica that failed, was slow or was overloaded. */
-    private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long REQUEST_TIMEOUT_MILLIS = 20_000;
     private static final long MAX_PREFETCH_BYTES = 16L << 20;
@@ -50,7 +48,7 @@ final class RemoteCursor implements LogFeed.Cursor {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition batchAvailable = lock.newCondition();
     private final Map<NodeAddress, Attempt> openAttempts = new HashMap<>();
-    private final Map<NodeAddress, Long> avoidanceStartNanos = new HashMap<>();
+    private final SourceSelector selector;
     private final Set<NodeAddress> truncatedReplicas = new HashSet<>();
     private List<LogEntry> prefetchedEntries = new ArrayList<>();
     private long prefetchedBytes;
@@ -63,7 +61,8 @@ final class RemoteCursor implements LogFeed.Cursor {
 
     private record Attempt(NodeAddress replica, FeedRequest request, long startNanos) {}
 
-    RemoteCursor(Transport transport, Supplier<List<NodeAddress>> replicas, FeedRequest position) {
+    RemoteCursor(Transport transport, Supplier<List<NodeAddress>> replicas, SourceSelector selector, FeedRequest position) {
+ this.selector = selector;
         this.transport = transport;
         this.replicas = replicas;
         this.position = position;
@@ -127,8 +126,11 @@ final class RemoteCursor implements LogFeed.Cursor {
             if (isClosed || isTruncated) {
                 return;
             }
-            if (!openAttempts.containsKey(source) || nowNanos - waitStartNanos > HEDGE_DELAY_NANOS) {
-                candidates.forEach(candidate -> attempts.add(prepareAttempt(candidate)));
+            boolean isHedging = !openAttempts.containsKey(source) || nowNanos - waitStartNanos > HEDGE_DELAY_NANOS;
+            for (NodeAddress candidate : candidates) {
+                if (isHedging || (selector.isProbeDue(candidate, nowNanos) && !openAttempts.containsKey(candidate))) {
+                    attempts.add(prepareAttempt(candidate));
+                }
             }
         } finally {
             lock.unlock();
@@ -172,23 +174,38 @@ final class RemoteCursor implements LogFeed.Cursor {
         lock.lock();
         try {
             openAttempts.remove(replica, attempt);
+            long nowNanos = System.nanoTime();
             if (response == null) {
-                avoidReplica(replica);
+                selector.avoidReplica(replica, nowNanos);
                 return null;
+            }
+            if (selector.isProbeDue(replica, attempt.startNanos())) {
+                if (!response.entries().isEmpty() && nowNanos - attempt.startNanos() < HEDGE_DELAY_NANOS) {
+                    selector.restoreReplica(replica);
+                } else {
+                    selector.avoidReplica(replica, nowNanos);
+                }
             }
             if (attempt.request().afterTimestamp() != position.afterTimestamp()) {
                 return replica.equals(source) ? prepareAttempt(replica) : null;
             }
             if (response.isTruncated()) {
-                truncationStartNanos = truncatedReplicas.isEmpty() ? System.nanoTime() : truncationStartNanos;
+                truncationStartNanos = truncatedReplicas.isEmpty() ? nowNanos : truncationStartNanos;
                 truncatedReplicas.add(replica);
-                avoidReplica(replica);
+                selector.avoidReplica(replica, nowNanos);
             }
             if (response.entries().isEmpty() || isTruncated) {
                 return null;
             }
+            if (source != null && !source.equals(replica) && nowNanos - waitStartNanos > HEDGE_DELAY_NANOS) {
+                selector.avoidReplica(source, nowNanos);
+            }
+            if (response.isOverloaded()) {
+                selector.avoidReplica(replica, nowNanos);
+            }
             acceptEntries(response);
-            source = selectSource(replica, response);
+            NodeAddress preferred = selector.selectSource(replicas.get(), response.leader(), replica);
+            source = openAttempts.containsKey(preferred) ? replica : preferred;
             return prepareAttempt(source);
         } finally {
             lock.unlock();
@@ -205,31 +222,5 @@ final class RemoteCursor implements LogFeed.Cursor {
         waitStartNanos = System.nanoTime();
         truncatedReplicas.clear();
         batchAvailable.signal();
-    }
-
-    private NodeAddress selectSource(NodeAddress responder, FeedResponse response) {
-        if (source != null && !source.equals(responder)) {
-            avoidReplica(source);
-        }
-        if (response.isOverloaded()) {
-            avoidReplica(responder);
-            List<NodeAddress> others =
-                    replicas.get().stream().filter(this::isEligible).toList();
-            return others.isEmpty()
-                    ? responder
-                    : others.get(ThreadLocalRandom.current().nextInt(others.size()));
-        }
-        NodeAddress leader = response.leader();
-        return leader != null && !leader.equals(responder) && isEligible(leader) ? leader : responder;
-    }
-
-    private boolean isEligible(NodeAddress replica) {
-        Long startNanos = avoidanceStartNanos.get(replica);
-        return !openAttempts.containsKey(replica)
-                && (startNanos == null || System.nanoTime() - startNanos > AVOIDANCE_NANOS);
-    }
-
-    private void avoidReplica(NodeAddress replica) {
-        avoidanceStartNanos.put(replica, System.nanoTime());
     }
 }

@@ -13,9 +13,16 @@ import java.util.function.Supplier;
 public final class RemoteLogFeed implements LogFeed {
     private final Transport transport;
     private final Supplier<List<NodeAddress>> replicas;
+    private final int followerRotation;
 
-    /** {@code replicas} returns the current log replicas, and must not block. */
-    public RemoteLogFeed(Transport transport, Supplier<List<NodeAddress>> replicas) {
+    /**
+     * Creates a feed.
+     *
+     * @param replicas returns the current log replicas, in the same order on every node, and must not block
+     * @param followerRotation nodes with consecutive values prefer different followers
+     */
+    public RemoteLogFeed(Transport transport, Supplier<List<NodeAddress>> replicas, int followerRotation) {
+ this.followerRotation = followerRotation;
         this.transport = transport;
         this.replicas = replicas;
     }
@@ -25,7 +32,7 @@ public final class RemoteLogFeed implements LogFeed {
         BitSet partitionBits = new BitSet();
         partitions.forEach(partitionBits::set);
         RemoteCursor cursor = new RemoteCursor(
-                transport, replicas, new FeedRequest(afterTimestamp, 0, Bytes.wrap(partitionBits.toByteArray())));
+                transport, replicas, new SourceSelector(transport.getLocalAddress(), followerRotation), new FeedRequest(afterTimestamp, 0, Bytes.wrap(partitionBits.toByteArray())));
         cursor.runTick();
         return cursor;
     }

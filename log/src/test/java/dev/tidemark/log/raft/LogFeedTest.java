@@ -93,7 +93,7 @@ class LogFeedTest {
 
             assertThat(restored.getRestoreCount()).isOne();
             assertThat(restored.getTimestamps()).isEqualTo(leader.stateMachine().getTimestamps());
-            LogFeed wipedFeed = new RemoteLogFeed(cluster.startClient(), () -> List.of(wiped));
+            LogFeed wipedFeed = new RemoteLogFeed(cluster.startClient(), () -> List.of(wiped), 0);
             try (LogFeed.Cursor cursor = wipedFeed.openCursor(limit.get(), ALL_PARTITIONS)) {
                 assertThat(readEntries(cursor, retained.size())).isEqualTo(retained);
             }
@@ -109,7 +109,7 @@ class LogFeedTest {
     }
 
     private static LogFeed createFeed(LogCluster cluster) {
-        return new RemoteLogFeed(cluster.startClient(), cluster::getAddresses);
+        return new RemoteLogFeed(cluster.startClient(), cluster::getAddresses, 0);
     }
 
     private static List<LogEntry> readEntries(LogFeed.Cursor cursor, int count) throws InterruptedException {

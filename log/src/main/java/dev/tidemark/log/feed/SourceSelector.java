@@ -1,0 +1,62 @@
+package dev.tidemark.log.feed;
+
+import dev.tidemark.transport.NodeAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the replica that one cursor polls. The leader's network limits a cluster, so a leader on another host is the
+ * last choice. A replica that failed is avoided until it has answered a probe in time. Not thread-safe.
+ */
+final class SourceSelector {
+    static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private final NodeAddress localAddress;
+    private final int followerRotation;
+    private final Map<NodeAddress, Long> avoidanceStartNanos = new HashMap<>();
+
+    /** Consecutive values of {@code followerRotation} prefer different followers. */
+    SourceSelector(NodeAddress localAddress, int followerRotation) {
+        this.localAddress = localAddress;
+        this.followerRotation = followerRotation;
+    }
+
+    /** Returns the best of {@code replicas} that is not avoided, or else {@code responder}. */
+    NodeAddress selectSource(List<NodeAddress> replicas, @Nullable NodeAddress leader, NodeAddress responder) {
+        if (leader == null) {
+            return responder;
+        }
+        if (leader.sharesHost(localAddress) && !avoidanceStartNanos.containsKey(leader) && replicas.contains(leader)) {
+            return leader;
+        }
+        List<NodeAddress> candidates = new ArrayList<>(replicas);
+        boolean isLeaderListed = candidates.remove(leader);
+        Collections.rotate(candidates, followerRotation);
+        candidates.sort(Comparator.comparing(follower -> !follower.sharesHost(localAddress)));
+        if (isLeaderListed) {
+            candidates.add(leader);
+        }
+        candidates.removeIf(avoidanceStartNanos::containsKey);
+        return candidates.isEmpty() ? responder : candidates.getFirst();
+    }
+
+    void avoidReplica(NodeAddress replica, long nowNanos) {
+        avoidanceStartNanos.put(replica, nowNanos);
+    }
+
+    /** Returns whether a poll of {@code replica} that starts at {@code startNanos} decides if it stays avoided. */
+    boolean isProbeDue(NodeAddress replica, long startNanos) {
+        Long avoidedNanos = avoidanceStartNanos.get(replica);
+        return avoidedNanos != null && startNanos - avoidedNanos > PROBE_INTERVAL_NANOS;
+    }
+
+    void restoreReplica(NodeAddress replica) {
+        avoidanceStartNanos.remove(replica);
+    }
+}

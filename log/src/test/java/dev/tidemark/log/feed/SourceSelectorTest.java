@@ -1,0 +1,47 @@
+package dev.tidemark.log.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.transport.NodeAddress;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SourceSelectorTest {
+    private static final NodeAddress WORKER = new NodeAddress("worker", 1);
+    private static final NodeAddress FIRST = new NodeAddress("first", 1);
+    private static final NodeAddress LEADER = new NodeAddress("leader", 1);
+    private static final NodeAddress SECOND = new NodeAddress("second", 1);
+    private static final List<NodeAddress> REPLICAS = List.of(FIRST, LEADER, SECOND);
+
+    @Test
+    void dividesRemoteCursorsEvenlyAmongTheFollowers() {
+        assertThat(IntStream.range(4, 8).mapToObj(nodeId -> selectSource(new SourceSelector(WORKER, nodeId))))
+                .containsExactlyInAnyOrder(FIRST, FIRST, SECOND, SECOND);
+    }
+
+    @Test
+    void prefersAReplicaOnTheSameHost() {
+        for (NodeAddress replica : REPLICAS) {
+            assertThat(selectSource(new SourceSelector(new NodeAddress(replica.host(), 2), 0)))
+                    .isEqualTo(replica);
+        }
+    }
+
+    @Test
+    void usesTheLeaderUntilAFollowerIsRestored() {
+        SourceSelector selector = new SourceSelector(WORKER, 0);
+        selector.avoidReplica(FIRST, 0);
+        assertThat(selectSource(selector)).isEqualTo(SECOND);
+        selector.avoidReplica(SECOND, 0);
+        assertThat(selector.selectSource(REPLICAS, LEADER, SECOND)).isEqualTo(LEADER);
+        assertThat(selector.isProbeDue(FIRST, SourceSelector.PROBE_INTERVAL_NANOS)).isFalse();
+        assertThat(selector.isProbeDue(FIRST, SourceSelector.PROBE_INTERVAL_NANOS + 1)).isTrue();
+        selector.restoreReplica(FIRST);
+        assertThat(selectSource(selector)).isEqualTo(FIRST);
+    }
+
+    private static NodeAddress selectSource(SourceSelector selector) {
+        return selector.selectSource(REPLICAS, LEADER, LEADER);
+    }
+}
