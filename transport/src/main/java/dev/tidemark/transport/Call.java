@@ -16,6 +16,7 @@ final class Call<Q, R> extends CompletableFuture<R> implements TimerTask {
     private final Q request;
     private final long timeoutMillis;
     private volatile @Nullable Timeout timeout;
+    private long writeNanos;
 
     Call(NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
         this.target = target;
@@ -57,6 +58,15 @@ final class Call<Q, R> extends CompletableFuture<R> implements TimerTask {
     void writeRequest(ByteWriter writer) {
         writer.writeFixedInt(HandlerRegistry.getEndpointId(endpoint));
         endpoint.requestCodec().write(writer, request);
+    }
+
+    /** Notes when the request was written. Only the connection's event loop may call this and {@link #getWriteNanos}. */
+    void setWriteNanos(long nanos) {
+        writeNanos = nanos;
+    }
+
+    long getWriteNanos() {
+        return writeNanos;
     }
 
     void readResponse(ByteReader reader) {

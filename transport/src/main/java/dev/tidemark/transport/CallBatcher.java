@@ -7,21 +7,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a busy connection writes its calls. Each write costs a packet, and the log leader's packet rate limits a
- * large cluster; see journal/full-scale.md. Confined to the connection's event loop.
+ * large cluster; see journal/separate-machines.md. Confined to the connection's event loop.
  */
 final class CallBatcher {
-    /** Below this number of unanswered calls, no write is deferred. */
-    static final int MIN_UNANSWERED_CALLS = 32;
-
     static final long MAX_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-    /** By Little's law, a batch of a quarter of the unanswered calls fills within a quarter of their response time. */
-    private static final int BATCHES_IN_FLIGHT = 4;
+    /** By Little's law, a batch of a third of the unanswered calls fills within a third of their response time. */
+    private static final int BATCHES_IN_FLIGHT = 3;
+
+    /** Each response that is slower than the estimate of the round trip raises it by this fraction. */
+    private static final int ROUND_TRIP_INCREASE_DIVISOR = 256;
 
     private final EventExecutor eventLoop;
     private final Runnable writer;
     private @Nullable Future<?> deferredWrite;
     private long lastWriteNanos;
+
+    /** About the shortest recent response time. Unlike the average, it ignores calls that wait for a lock. */
+    private long roundTripNanos = 2 * MAX_WRITE_INTERVAL_NANOS;
 
     CallBatcher(EventExecutor eventLoop, Runnable writer) {
         this.eventLoop = eventLoop;
@@ -29,13 +32,16 @@ final class CallBatcher {
         this.lastWriteNanos = eventLoop.ticker().nanoTime();
     }
 
-    /** Runs the writer now, or at most {@link #MAX_WRITE_INTERVAL_NANOS} after its previous run. */
+    void recordResponseTime(long nanos) {
+        roundTripNanos = Math.min(
+                Math.min(nanos, 2 * MAX_WRITE_INTERVAL_NANOS),
+                roundTripNanos + roundTripNanos / ROUND_TRIP_INCREASE_DIVISOR + 1);
+    }
+
+    /** Runs the writer now, or at most half a round trip and {@link #MAX_WRITE_INTERVAL_NANOS} after its previous run. */
     void requestWrite(int unsentCount, int unansweredCount) {
-        long delayNanos =
-                lastWriteNanos + MAX_WRITE_INTERVAL_NANOS - eventLoop.ticker().nanoTime();
-        if (unansweredCount < MIN_UNANSWERED_CALLS
-                || unsentCount >= unansweredCount / BATCHES_IN_FLIGHT
-                || delayNanos <= 0) {
+        long delayNanos = lastWriteNanos + roundTripNanos / 2 - eventLoop.ticker().nanoTime();
+        if (unsentCount >= unansweredCount / BATCHES_IN_FLIGHT || delayNanos <= 0) {
             writeBatch();
         } else if (deferredWrite == null) {
             deferredWrite = eventLoop.schedule(this::writeDeferredBatch, delayNanos, TimeUnit.NANOSECONDS);

@@ -43,16 +43,15 @@ final class ClientConnection {
     private final EventLoop eventLoop;
     private final LongAdder sentBytes;
     private final Inbox<Call<?, ?>> inbox;
-    private final CallBatcher batcher;
+    /** Null unless the connection carries small calls to another host. */
+    private final @Nullable CallBatcher batcher;
+
     private final ArrayDeque<Call<?, ?>> unsentCalls = new ArrayDeque<>();
     private final Long2ObjectOpenHashMap<Call<?, ?>> sentCalls = new Long2ObjectOpenHashMap<>();
 
     private @Nullable Channel channel;
     private @Nullable FrameWriter frames;
     private boolean resolving;
-
-    /** Calls to a loopback address are not batched, because its packets are cheap. */
-    private boolean isLoopback;
 
     private long nextCallId;
     private long nextConnectNanos = System.nanoTime();
@@ -61,6 +60,7 @@ final class ClientConnection {
     ClientConnection(
             NodeAddress target,
             Lane lane,
+            boolean isRemote,
             PeerOptions options,
             Bootstrap template,
             EventLoop eventLoop,
@@ -72,7 +72,7 @@ final class ClientConnection {
         this.eventLoop = eventLoop;
         this.sentBytes = sentBytes;
         this.inbox = new Inbox<>(eventLoop, this::acceptCalls);
-        this.batcher = new CallBatcher(eventLoop, this::writeCalls);
+        this.batcher = isRemote && lane == Lane.INTERACTIVE ? new CallBatcher(eventLoop, this::writeCalls) : null;
         this.bootstrap = template.clone(eventLoop)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TCP_CONNECT_TIMEOUT_MILLIS)
                 .handler(new ChannelInitializer<>() {
@@ -101,10 +101,10 @@ final class ClientConnection {
             (hasCapacity ? unsentCalls : refusedCalls).add(call);
         }
         refusedCalls.forEach(refused -> refused.fail(MAX_PENDING_CALLS + " calls are already pending", false));
-        if (channel != null && isLoopback) {
-            writeCalls();
-        } else if (channel != null) {
+        if (channel != null && batcher != null) {
             batcher.requestWrite(unsentCalls.size(), sentCalls.size());
+        } else if (channel != null) {
+            writeCalls();
         } else if (System.nanoTime() - nextConnectNanos < 0) {
             failPendingCalls();
         } else if (!resolving && !unsentCalls.isEmpty()) {
@@ -117,6 +117,7 @@ final class ClientConnection {
         if (writer == null) {
             return;
         }
+        long nowNanos = batcher == null ? 0 : System.nanoTime();
         while (writer.isWritable() && !unsentCalls.isEmpty()) {
             Call<?, ?> call = unsentCalls.remove();
             if (call.isDone()) {
@@ -125,6 +126,7 @@ final class ClientConnection {
             try {
                 call.writeRequest(writer.startFrame(++nextCallId));
                 writer.finishFrame();
+                call.setWriteNanos(nowNanos);
                 sentCalls.put(nextCallId, call);
             } catch (RuntimeException | StackOverflowError failure) {
                 LOGGER.warn("cannot encode a request for {}", target, failure);
@@ -151,7 +153,6 @@ final class ClientConnection {
             failPendingCalls();
             return;
         }
-        isLoopback = address.getAddress().isLoopbackAddress();
         ChannelFuture connecting = bootstrap.connect(address);
         Channel created = connecting.channel();
         channel = created;
@@ -239,6 +240,9 @@ final class ClientConnection {
         void readFrame(long callId, ByteReader reader) {
             Call<?, ?> call = sentCalls.remove(callId);
             if (call != null && !call.isDone()) {
+                if (batcher != null) {
+                    batcher.recordResponseTime(System.nanoTime() - call.getWriteNanos());
+                }
                 Frames.completeCall(reader, call);
             }
         }

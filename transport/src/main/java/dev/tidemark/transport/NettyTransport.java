@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@link Transport} over TCP. Each lane has its own event loops and its own connection to each peer. A message is
  * encoded on the event loop together with all others that are waiting, and the batch is flushed once. A call to the
- * local address runs its handler on the calling thread. Each loop of the interactive lane has its own connections, so a
- * session's call and its response never leave the session's loop.
+ * local address runs its handler on the calling thread. Each loop of the interactive lane has its own connections to the
+ * nodes of this host, so a session's call and its response never leave the session's loop. The loops share one connection to
+ * a node of another host, because there a packet costs more than a hand-off.
  */
 public final class NettyTransport implements Transport, MeterBinder, AutoCloseable {
     private static final long TIMER_TICK_MILLIS = 20;
@@ -155,7 +156,8 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
 
     private ClientConnection getConnection(NodeAddress target, Lane lane) {
         LaneState state = getLaneState(lane);
-        CarrierLoop current = lane == Lane.INTERACTIVE ? CarrierLoop.findCurrent() : null;
+        boolean isRemote = !target.sharesHost(localAddress);
+        CarrierLoop current = lane == Lane.INTERACTIVE && !isRemote ? CarrierLoop.findCurrent() : null;
         CarrierLoop callerLoop = current != null && current.parent() == interactiveLoops ? current : null;
         ConnectionKey key = new ConnectionKey(target, callerLoop);
         ClientConnection connection = state.connections().get(key);
@@ -166,7 +168,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
                                 key,
                                 _ -> new ClientConnection(
                                         target,
-                                        lane,
+lane, isRemote,
                                         options,
                                         clientTemplate,
                                         callerLoop != null

@@ -1,7 +1,6 @@
 package dev.tidemark.transport;
 
 import static dev.tidemark.transport.CallBatcher.MAX_WRITE_INTERVAL_NANOS;
-import static dev.tidemark.transport.CallBatcher.MIN_UNANSWERED_CALLS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -22,17 +21,17 @@ class CallBatcherTest {
 
     @Test
     void writesEachCallOfALightlyLoadedConnection() {
-        for (int unansweredCount = 0; unansweredCount < MIN_UNANSWERED_CALLS; unansweredCount++) {
+        for (int unansweredCount = 0; unansweredCount < 6; unansweredCount++) {
             batcher.requestWrite(1, unansweredCount);
         }
-        assertThat(writeCount).isEqualTo(MIN_UNANSWERED_CALLS);
+        assertThat(writeCount).isEqualTo(6);
     }
 
     @Test
     void writesOnceWhenTheBatchIsFull() {
-        batcher.requestWrite(24, 100);
+        batcher.requestWrite(32, 100);
         assertThat(writeCount).isZero();
-        batcher.requestWrite(25, 100);
+        batcher.requestWrite(33, 100);
         assertThat(writeCount).isOne();
         advanceTime(MAX_WRITE_INTERVAL_NANOS);
         assertThat(writeCount).isOne();
@@ -55,6 +54,17 @@ class CallBatcherTest {
     void doesNotDeferAnIsolatedCallBehindSlowCalls() {
         advanceTime(MAX_WRITE_INTERVAL_NANOS);
         batcher.requestWrite(1, 1000);
+        assertThat(writeCount).isOne();
+    }
+
+    @Test
+    void defersAWriteByAtMostHalfOfTheShortestResponseTime() {
+        batcher.recordResponseTime(200_000);
+        batcher.recordResponseTime(TimeUnit.SECONDS.toNanos(5));
+        batcher.requestWrite(1, 100);
+        advanceTime(99_000);
+        assertThat(writeCount).isZero();
+        advanceTime(2_000);
         assertThat(writeCount).isOne();
     }
 

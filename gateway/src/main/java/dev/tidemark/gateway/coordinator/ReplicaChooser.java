@@ -1,5 +1,9 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.cluster.Topology;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +24,12 @@ final class ReplicaChooser {
 
     private static final int SLOW_DECREASE_DIVISOR = 32 * SLOW_INCREASE_DIVISOR;
 
+    /**
+     * With gateways on this many hosts, each sends its selective reads to one replica of a group, so that they share packets.
+     * Fewer gateways would load the replicas unevenly.
+     */
+    private static final int MIN_GATEWAY_HOST_COUNT = 6;
+
     private final int localNodeId;
     private final Platform platform;
     private final Map<Integer, Long> suspicionEndNanos = new ConcurrentHashMap<>();
@@ -28,6 +38,11 @@ final class ReplicaChooser {
 
     private volatile long slowLatencyNanos;
 
+    private volatile GatewayRank gatewayRank = new GatewayRank(-1, -1);
+
+    /** {@code index} is this node's among the gateways, or -1 if it prefers no replica. */
+    private record GatewayRank(long topologyVersion, int index) {}
+
     ReplicaChooser(int localNodeId, Platform platform) {
         this.platform = platform;
         this.localNodeId = localNodeId;
@@ -35,14 +50,17 @@ final class ReplicaChooser {
 
     /**
      * Returns the best of {@code replicas} that is not in {@code excludedNodeIds}, or -1. Calls with the same {@code
-     * rotation} agree among partitions that have the same replicas, so that one request can cover them.
+     * rotation} agree among partitions that have the same replicas, so that one request can cover them. A selective
+     * read prefers the local replica, and then this gateway's own choice among the replicas, if it has one.
      */
-    int chooseReplica(List<Integer> replicas, Set<Integer> excludedNodeIds, int rotation, boolean preferLocal) {
+    int chooseReplica(
+            Topology topology, List<Integer> replicas, Set<Integer> excludedNodeIds, int rotation, boolean isSelective) {
+        int preferredNodeId = isSelective ? findPreferredReplica(topology, replicas) : -1;
         int bestNodeId = -1;
         long bestScore = Long.MIN_VALUE;
         for (int nodeId : replicas) {
             long score = Integer.toUnsignedLong(HashCommon.murmurHash3(rotation * 31 + nodeId));
-            score += preferLocal && nodeId == localNodeId ? 1L << 32 : 0;
+            score += nodeId == preferredNodeId ? 1L << 32 : 0;
             score -= isSuspected(nodeId) ? 1L << 34 : 0;
             if (score > bestScore && !excludedNodeIds.contains(nodeId)) {
                 bestScore = score;
@@ -79,6 +97,31 @@ final class ReplicaChooser {
     /** Returns a latency that few recent selective reads have exceeded. */
     long getSlowLatencyNanos() {
         return slowLatencyNanos;
+    }
+
+    private int findPreferredReplica(Topology topology, List<Integer> replicas) {
+        if (replicas.contains(localNodeId)) {
+            return localNodeId;
+        }
+        GatewayRank rank = gatewayRank;
+        if (rank.topologyVersion() != topology.version()) {
+            rank = computeGatewayRank(topology);
+            gatewayRank = rank;
+        }
+        if (rank.index() < 0 || replicas.isEmpty()) {
+            return -1;
+        }
+        int[] nodeIds = Ints.toArray(replicas);
+        Arrays.sort(nodeIds);
+        return nodeIds[rank.index() % nodeIds.length];
+    }
+
+    private GatewayRank computeGatewayRank(Topology topology) {
+        List<Topology.Node> gateways = topology.listNodes(Topology.Role.GATEWAY);
+        long hostCount = gateways.stream().map(node -> node.address().host()).distinct().count();
+        return new GatewayRank(
+                topology.version(),
+                hostCount < MIN_GATEWAY_HOST_COUNT ? -1 : Iterables.indexOf(gateways, node -> node.id() == localNodeId));
     }
 
     private boolean isSuspected(int nodeId) {
