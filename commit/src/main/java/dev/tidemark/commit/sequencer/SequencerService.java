@@ -1,5 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
+import dev.tidemark.log.feed.EntryFormat;
+import dev.tidemark.commit.cluster.Topology;
 import com.google.common.base.Verify;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
@@ -35,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SequencerService implements LogStateMachine, AutoCloseable {
 
-    /** Requests that arrive while this many entries are being replicated share the next one. */
-    private static final int MAX_ENTRIES_IN_FLIGHT = 2;
-
     private static final int MAX_UNANSWERED_REQUEST_COUNT = 65_536;
     private static final int MAX_REQUESTS_PER_POLL = 256;
     /** While the log is busy, the thread orders about this many requests per wake-up, which costs as much as ordering one. */
@@ -62,7 +61,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private record Submission(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {}
 
     /** One sequencer, from its start until leadership ends or one of its entries fails. */
-    private record Epoch(long term, Sequencer sequencer, AtomicInteger entriesInFlight, AtomicBoolean failed) {}
+    private record Epoch(long term, Sequencer sequencer, AppendWindow window, AtomicBoolean failed) {}
 
     public SequencerService(long maxTailBytes, Transport transport, MeterRegistry registry) {
         this.maxTailBytes = maxTailBytes;
@@ -156,10 +155,10 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         int count = unansweredCount.incrementAndGet();
         recipient.whenComplete((_, _) -> unansweredCount.decrementAndGet());
         submissions.add(new Submission(request, recipient));
-        // If no entry can be appended now, the end of one in flight will wake the thread.
+        // If no entry can be appended now, the end of one in flight or of the delay will wake the thread.
         Epoch current = epoch;
         if (current == null
-                || current.entriesInFlight().get() < MAX_ENTRIES_IN_FLIGHT
+                || current.window().getDelayNanos(System.nanoTime()) == 0
                 || count % REQUESTS_PER_WAKE_UP == 0) {
             LockSupport.unpark(thread);
         }
@@ -202,13 +201,21 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     /** Runs one sequencer and returns the last timestamp that it took. */
     private long runEpoch(long term, long usedTimestamp) {
         Sequencer sequencer = new Sequencer(state, usedTimestamp, maxTailBytes, SequencerClock.SYSTEM, metrics);
-        Epoch current = new Epoch(term, sequencer, new AtomicInteger(), new AtomicBoolean());
+        Epoch current = new Epoch(term, sequencer, new AppendWindow(), new AtomicBoolean());
         epoch = current;
+        long topologyVersion = -1;
         while (leadingTerm == term && !current.failed().get()) {
+            Topology topology = state.topology();
+            if (topology.version() != topologyVersion) {
+                topologyVersion = topology.version();
+                current.window().setSpansHosts(topology.countHosts(Topology.Role.LOG) > 1);
+            }
             boolean hasOrdered = orderSubmissions(sequencer);
             hasOrdered |= sequencer.expireReservations();
-            if (!appendBatch(current) && !hasOrdered) {
-                LockSupport.parkNanos(sequencer.hasReservations() ? RESERVATION_PARK_NANOS : IDLE_PARK_NANOS);
+            long delayNanos = current.window().getDelayNanos(System.nanoTime());
+            if (!(delayNanos == 0 && appendBatch(current)) && !hasOrdered) {
+                long parkNanos = sequencer.hasReservations() ? RESERVATION_PARK_NANOS : IDLE_PARK_NANOS;
+                LockSupport.parkNanos(delayNanos == 0 ? parkNanos : Math.min(delayNanos, parkNanos));
             }
         }
         epoch = null;
@@ -232,13 +239,13 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     }
 
     private boolean appendBatch(Epoch current) {
-        Batch batch = current.entriesInFlight().get() < MAX_ENTRIES_IN_FLIGHT
-                ? current.sequencer().pollBatch()
-                : null;
+        Batch batch = current.sequencer().pollBatch();
         if (batch == null) {
             return false;
         }
-        current.entriesInFlight().incrementAndGet();
+        long sizeBytes = EntryFormat.getEncodedBytes(batch.entry());
+        long startNanos = System.nanoTime();
+        current.window().recordAppend(sizeBytes, startNanos);
         Objects.requireNonNull(log)
                 .compareAndAppend(current.term(), batch.entry())
                 .whenComplete((result, failure) -> {
@@ -246,7 +253,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                     if (!(outcome instanceof AppendResult.Committed)) {
                         current.failed().set(true);
                     }
-                    current.entriesInFlight().decrementAndGet();
+                    current.window().recordCompletion(sizeBytes, System.nanoTime() - startNanos);
                     LockSupport.unpark(thread);
                     batch.completeRequests(outcome);
                 });

@@ -118,7 +118,7 @@ final class ReplicaChooser {
 
     private GatewayRank computeGatewayRank(Topology topology) {
         List<Topology.Node> gateways = topology.listNodes(Topology.Role.GATEWAY);
-        long hostCount = gateways.stream().map(node -> node.address().host()).distinct().count();
+        long hostCount = topology.countHosts(Topology.Role.GATEWAY);
         return new GatewayRank(
                 topology.version(),
                 hostCount < MIN_GATEWAY_HOST_COUNT ? -1 : Iterables.indexOf(gateways, node -> node.id() == localNodeId));
