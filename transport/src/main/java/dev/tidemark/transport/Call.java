@@ -55,6 +55,10 @@ final class Call<Q, R> extends CompletableFuture<R> implements TimerTask {
         });
     }
 
+    boolean isCompressed() {
+ return endpoint.isCompressed();
+ }
+
     void writeRequest(ByteWriter writer) {
         writer.writeFixedInt(HandlerRegistry.getEndpointId(endpoint));
         endpoint.requestCodec().write(writer, request);

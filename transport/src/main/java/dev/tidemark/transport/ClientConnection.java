@@ -37,6 +37,7 @@ final class ClientConnection {
 
     private final NodeAddress target;
     private final NodeAddress route;
+    private final boolean isRemote;
     private final Preamble preamble;
     private final @Nullable MutualTls tls;
     private final Bootstrap bootstrap;
@@ -53,7 +54,7 @@ final class ClientConnection {
     private @Nullable FrameWriter frames;
     private boolean resolving;
 
-    private long nextCallId;
+    private long callCount;
     private long nextConnectNanos = System.nanoTime();
     private String closeReason = "";
 
@@ -66,6 +67,7 @@ final class ClientConnection {
             EventLoop eventLoop,
             LongAdder sentBytes) {
         this.target = target;
+        this.isRemote = isRemote;
         this.preamble = Preamble.create(options, lane);
         this.tls = options.tls();
         this.route = options.routes().getOrDefault(target, target);
@@ -124,10 +126,11 @@ final class ClientConnection {
                 continue;
             }
             try {
-                call.writeRequest(writer.startFrame(++nextCallId));
+                long callId = Frames.createCallId(++callCount, isRemote && call.isCompressed());
+ call.writeRequest(writer.startFrame(callId));
                 writer.finishFrame();
                 call.setWriteNanos(nowNanos);
-                sentCalls.put(nextCallId, call);
+                sentCalls.put(callId, call);
             } catch (RuntimeException | StackOverflowError failure) {
                 LOGGER.warn("cannot encode a request for {}", target, failure);
                 call.fail("cannot encode the request: " + failure, false);

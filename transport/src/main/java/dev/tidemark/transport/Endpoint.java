@@ -2,14 +2,24 @@ package dev.tidemark.transport;
 
 import dev.tidemark.core.codec.Codec;
 
-/** One kind of call. {@code name} identifies it on the wire and is unique in the cluster. */
-public record Endpoint<Q, R>(String name, Lane lane, Codec<Q> requestCodec, Codec<R> responseCodec) {
+/**
+ * One kind of call.
+ *
+ * @param name identifies it on the wire, and is unique in the cluster
+ * @param isCompressed whether its requests and responses are compressed between hosts
+ */
+public record Endpoint<Q, R>(String name, Lane lane, boolean isCompressed, Codec<Q> requestCodec, Codec<R> responseCodec) {
     public static <Q, R> Endpoint<Q, R> of(String name, Lane lane, Class<Q> requestType, Class<R> responseType) {
-        return new Endpoint<>(name, lane, Codec.of(requestType), Codec.of(responseType));
+        return new Endpoint<>(name, lane, false, Codec.of(requestType), Codec.of(responseType));
     }
 
     /** Returns this endpoint on {@code otherLane}. Both reach the same handler. */
     public Endpoint<Q, R> withLane(Lane otherLane) {
-        return new Endpoint<>(name, otherLane, requestCodec, responseCodec);
+        return new Endpoint<>(name, otherLane, isCompressed, requestCodec, responseCodec);
+    }
+
+    /** Returns this endpoint with compression. The lengths of its packets then depend on its data; see docs/security.md. */
+    public Endpoint<Q, R> withCompression() {
+        return new Endpoint<>(name, lane, true, requestCodec, responseCodec);
     }
 }

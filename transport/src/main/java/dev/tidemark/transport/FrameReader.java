@@ -1,5 +1,6 @@
 package dev.tidemark.transport;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Preconditions;
 import dev.tidemark.core.codec.ByteReader;
 import io.netty.buffer.ByteBuf;
@@ -23,6 +24,8 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
     private boolean readingLength = true;
     private int expectedBytes = Integer.BYTES;
     private int receivedBytes;
+    private boolean isCompressed;
+    private @Nullable FrameDecompressor decompressor;
 
     /** Consumes one frame. {@code reader} is valid only during the call. */
     abstract void readFrame(long callId, ByteReader reader);
@@ -36,7 +39,7 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
                 input.readBytes(array, receivedBytes, count);
                 receivedBytes += count;
                 if (receivedBytes == expectedBytes) {
-                    consumeArray();
+                    consumeArray(context);
                 }
             }
         } finally {
@@ -51,16 +54,36 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
         context.close();
     }
 
-    private void consumeArray() {
+    private void consumeArray(ChannelHandlerContext context) {
         ByteReader reader = new ByteReader(array, 0, expectedBytes);
         if (readingLength) {
-            int length = reader.readFixedInt();
+            int header = reader.readFixedInt();
+ int length = header & ~Frames.COMPRESSED_FLAG;
+ isCompressed = header != length;
             Preconditions.checkArgument(
                     length > 0 && length <= Frames.MAX_FRAME_BYTES, "invalid frame length %s", length);
             expect(length, false);
         } else {
+            ByteReader body = isCompressed ? decompressArray(context) : reader;
             expect(Integer.BYTES, true);
-            readFrame(reader.readUnsigned(), reader);
+            readFrame(body.readUnsigned(), body);
+        }
+    }
+
+    private ByteReader decompressArray(ChannelHandlerContext context) {
+        if (decompressor == null) {
+            FrameDecompressor created = new FrameDecompressor();
+            decompressor = created;
+            context.channel().closeFuture().addListener(_ -> created.close());
+        }
+        ByteBuf body = decompressor.readBody(array, expectedBytes, context.alloc());
+        try {
+            int length = body.readableBytes();
+            byte[] target = length <= REUSED_ARRAY_BYTES ? reusedArray : new byte[length];
+            body.readBytes(target, 0, length);
+            return new ByteReader(target, 0, length);
+        } finally {
+            body.release();
         }
     }
 

@@ -13,10 +13,14 @@ final class FrameWriter {
     private static final int BATCH_BYTES = 64 << 10;
     private static final int MAX_RETAINED_BYTES = 4 << 20;
 
+    private static final int MIN_COMPRESSED_BODY_BYTES = 256;
+
     private final Channel channel;
     private final LongAdder sentBytes;
     private ByteWriter body = new ByteWriter(INITIAL_BYTES);
     private @Nullable ByteBuf batch;
+    private @Nullable FrameCompressor compressor;
+    private boolean permitsCompression;
 
     FrameWriter(Channel channel, LongAdder sentBytes) {
         this.channel = channel;
@@ -30,6 +34,7 @@ final class FrameWriter {
 
     /** Discards an unfinished frame, starts another and returns the writer of its body. */
     ByteWriter startFrame(long callId) {
+        permitsCompression = Frames.permitsCompression(callId);
         body.reset();
         body.writeUnsigned(callId);
         return body;
@@ -47,9 +52,14 @@ final class FrameWriter {
                 length,
                 Frames.MAX_FRAME_BYTES);
         if (batch == null) {
-            batch = channel.alloc().ioBuffer(Math.max(INITIAL_BYTES, Integer.BYTES + length));
+            batch = channel.alloc().directBuffer(Math.max(INITIAL_BYTES, Integer.BYTES + length));
         }
-        if (batch.writeInt(length).writeBytes(array, 0, length).readableBytes() >= BATCH_BYTES) {
+        if (permitsCompression && length >= MIN_COMPRESSED_BODY_BYTES && length <= Frames.MAX_COMPRESSED_BODY_BYTES && channel.isOpen()) {
+            writeCompressed(array, length, batch);
+        } else {
+            batch.writeInt(length).writeBytes(array, 0, length);
+        }
+        if (batch.readableBytes() >= BATCH_BYTES) {
             writeBatch();
         }
     }
@@ -57,6 +67,21 @@ final class FrameWriter {
     void flush() {
         writeBatch();
         channel.flush();
+    }
+
+    private void writeCompressed(byte[] array, int length, ByteBuf output) {
+        if (compressor == null) {
+            FrameCompressor created = new FrameCompressor();
+            compressor = created;
+            channel.closeFuture().addListener(_ -> created.close());
+        }
+        try {
+            compressor.writeFrame(array, length, output);
+        } catch (RuntimeException failure) {
+            // The stream may have consumed bytes that the peer never receives, and later frames would refer to them.
+            channel.close();
+            throw failure;
+        }
     }
 
     private void writeBatch() {

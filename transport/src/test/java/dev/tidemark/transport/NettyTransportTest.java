@@ -1,5 +1,7 @@
 package dev.tidemark.transport;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -67,6 +69,23 @@ class NettyTransportTest {
                 .toList()
                 .forEach(call -> assertThat(Arrays.equals(call.join().getArray(), payload))
                         .isTrue());
+    }
+
+    @Test
+    void batchesAndCompressesCallsFromAnotherHost() {
+        Endpoint<Bytes, Bytes> endpoint = ECHO.withLane(Lane.INTERACTIVE).withCompression();
+        server.register(endpoint, CompletableFuture::completedFuture);
+        MeterRegistry meters = new SimpleMeterRegistry();
+        server.bindTo(meters);
+        try (NettyTransport remote = new NettyTransport(new NodeAddress("remote", 1), 2, PeerOptions.PLAINTEXT)) {
+            List<CompletableFuture<Bytes>> calls = IntStream.range(0, 5000)
+                    .mapToObj(length -> remote.call(serverAddress, endpoint, Bytes.wrap(new byte[length]), TIMEOUT_MILLIS))
+                    .toList();
+            IntStream.range(0, 5000)
+                    .forEach(length -> assertThat(calls.get(length).join()).isEqualTo(Bytes.wrap(new byte[length])));
+        }
+        assertThat(meters.get("tidemark.rpc.sent.bytes").tag("lane", "interactive").functionCounter().count())
+                .isBetween(5000.0, 5000.0 * 100);
     }
 
     @Test

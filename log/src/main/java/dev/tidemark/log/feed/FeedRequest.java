@@ -12,5 +12,5 @@ import dev.tidemark.transport.Lane;
  */
 record FeedRequest(long afterTimestamp, long nextIndex, Bytes partitions) {
     static final Endpoint<FeedRequest, FeedResponse> ENDPOINT =
-            Endpoint.of("log.feed", Lane.FEED, FeedRequest.class, FeedResponse.class);
+            Endpoint.of("log.feed", Lane.FEED, FeedRequest.class, FeedResponse.class).withCompression();
 }
