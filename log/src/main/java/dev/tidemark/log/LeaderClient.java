@@ -35,6 +35,7 @@ public final class LeaderClient {
 
     private final Transport transport;
     private final Supplier<List<NodeAddress>> replicas;
+    private final QuorumReader quorumReader;
     private final Object lock = new Object();
     private final Set<Call<?, ?>> unsentCalls = new LinkedHashSet<>();
     private final Set<Call<?, ?>> sentCalls = new LinkedHashSet<>();
@@ -50,6 +51,7 @@ public final class LeaderClient {
     public LeaderClient(Transport transport, Supplier<List<NodeAddress>> replicas) {
         this.transport = transport;
         this.replicas = replicas;
+        quorumReader = new QuorumReader(transport, replicas, this);
     }
 
     /**
@@ -79,6 +81,11 @@ public final class LeaderClient {
             probeReplicas();
         }
         return call.result;
+    }
+
+    /** Like {@link #call}, for a read that includes everything committed before it. */
+    public <Q, R> CompletableFuture<R> readState(LeaderRead<Q, R> read, Q request, long timeoutMillis) {
+        return quorumReader.readState(read, request, timeoutMillis);
     }
 
     /** Returns the error with which a handler that is not on the leader refuses a {@link #call}. */

@@ -20,6 +20,12 @@ public interface ReplicatedLog {
      */
     CompletableFuture<Long> readLastTimestamp();
 
+    /**
+     * Completes once the state machine has every entry that this replica knew to be committed at the call, which includes
+     * those of earlier terms. A later leader may exist. The future fails if this replica knows that it does not lead.
+     */
+    CompletableFuture<Leadership> awaitAppliedCommits();
+
     /** Returns the leader that this replica knows of, or null. */
     @Nullable
     NodeAddress findLeader();

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.log.LeaderRead;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.Row;
@@ -18,6 +19,8 @@ public final class SequencerProtocol {
     /** Returns a state that includes everything committed before the call. Reads take their timestamp from it. */
     public static final Endpoint<StateRequest, StateResponse> GET_STATE =
             Endpoint.of("sequencer.get-state", Lane.INTERACTIVE, StateRequest.class, StateResponse.class);
+
+    public static final LeaderRead<StateRequest, StateResponse> READ_STATE = LeaderRead.of(GET_STATE);
 
     /** Returns the keys on which the sequencer has recently folded most often. */
     public static final Endpoint<Empty, ContendedKeys> GET_CONTENDED_KEYS =

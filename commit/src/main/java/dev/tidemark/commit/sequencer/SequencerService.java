@@ -74,7 +74,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     public void start(ReplicatedLog replicatedLog) {
         log = replicatedLog;
         transport.register(SequencerProtocol.SUBMIT, this::submitRequest);
-        transport.register(SequencerProtocol.GET_STATE, request -> readState(replicatedLog, request));
+        SequencerProtocol.READ_STATE.register(transport, replicatedLog, this::readState);
         transport.register(SequencerProtocol.GET_CONTENDED_KEYS, _ -> {
             Epoch current = epoch;
             return current == null
@@ -165,19 +165,13 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         return recipient;
     }
 
-    private CompletableFuture<SequencerProtocol.StateResponse> readState(
-            ReplicatedLog replicatedLog, SequencerProtocol.StateRequest request) {
-        return replicatedLog.readLastTimestamp().handle((timestamp, failure) -> {
-            ClusterState current = state;
-            if (failure != null || current.lastTimestamp() < timestamp) {
-                throw LeaderClient.createNotLeaderError();
-            }
-            return new SequencerProtocol.StateResponse(
-                    current.lastTimestamp(),
-                    current.catalog().version() == request.catalogVersion() ? null : current.catalog(),
-                    current.topology().version() == request.topologyVersion() ? null : current.topology(),
-                    current.getOutcomeHorizon());
-        });
+    private SequencerProtocol.StateResponse readState(SequencerProtocol.StateRequest request) {
+        ClusterState current = state;
+        return new SequencerProtocol.StateResponse(
+                current.lastTimestamp(),
+                current.catalog().version() == request.catalogVersion() ? null : current.catalog(),
+                current.topology().version() == request.topologyVersion() ? null : current.topology(),
+                current.getOutcomeHorizon());
     }
 
     private void run() {

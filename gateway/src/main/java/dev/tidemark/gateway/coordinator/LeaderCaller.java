@@ -1,9 +1,29 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.log.LeaderRead;
+import dev.tidemark.log.LeaderClient;
 import dev.tidemark.transport.Endpoint;
 import java.util.concurrent.CompletableFuture;
 
-/** Makes one call to the log leader, as {@link dev.tidemark.log.LeaderClient#call} does. */
+/** Makes one call to the log leader, as {@link LeaderClient#call} does. */
 interface LeaderCaller {
     <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis);
+
+    default <Q, R> CompletableFuture<R> readState(LeaderRead<Q, R> read, Q request, long timeoutMillis) {
+        return call(read.confirmed(), request, timeoutMillis);
+    }
+
+    static LeaderCaller of(LeaderClient client) {
+        return new LeaderCaller() {
+            @Override
+            public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+                return client.call(endpoint, request, timeoutMillis);
+            }
+
+            @Override
+            public <Q, R> CompletableFuture<R> readState(LeaderRead<Q, R> read, Q request, long timeoutMillis) {
+                return client.readState(read, request, timeoutMillis);
+            }
+        };
+    }
 }

@@ -88,7 +88,7 @@ final class ViewTracker implements AutoCloseable {
         ClusterView known = getView();
         SequencerProtocol.StateRequest request = new SequencerProtocol.StateRequest(
                 known.catalog().version(), known.topology().version());
-        leader.call(SequencerProtocol.GET_STATE, request, CALL_TIMEOUT_MILLIS).whenComplete((response, failure) -> {
+        leader.readState(SequencerProtocol.READ_STATE, request, CALL_TIMEOUT_MILLIS).whenComplete((response, failure) -> {
             ClusterView latest = failure == null ? installView(known, response) : known;
             CompletableFuture<ClusterView> next;
             synchronized (this) {

@@ -1,5 +1,6 @@
 package dev.tidemark.log.raft;
 
+import dev.tidemark.log.Leadership;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;

@@ -1,5 +1,7 @@
 package dev.tidemark.log.raft;
 
+import dev.tidemark.log.TermReport;
+import dev.tidemark.log.Leadership;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.NodeAddress;
@@ -18,24 +20,19 @@ import org.jspecify.annotations.Nullable;
  * JRaft lock, so a read never waits behind replication. No clock is involved. Any thread may call this.
  */
 final class LeadershipConfirmer {
-    static final Endpoint<Request, Boolean> ENDPOINT =
-            Endpoint.of("log.confirmLeader", Lane.INTERACTIVE, Request.class, Boolean.class);
-
     private final Transport transport;
     private final Supplier<@Nullable Leadership> currentLeadership;
-    private final Predicate<Request> localConfirmation;
+    private final Supplier<TermReport> localReport;
     private @Nullable CompletableFuture<Boolean> nextRound;
     private boolean isRoundRunning;
-
-    record Request(String groupId, long term) {}
 
     LeadershipConfirmer(
             Transport transport,
             Supplier<@Nullable Leadership> currentLeadership,
-            Predicate<Request> localConfirmation) {
+            Supplier<TermReport> localReport) {
         this.transport = transport;
         this.currentLeadership = currentLeadership;
-        this.localConfirmation = localConfirmation;
+        this.localReport = localReport;
     }
 
     /** Completes with true once a majority has confirmed, after this call, that no later leader exists. */
@@ -57,9 +54,9 @@ final class LeadershipConfirmer {
     }
 
     /** The state machine hears late that the leader has itself voted in a higher term. */
-    private @Nullable Leadership findLocallyConfirmedLeadership() {
+    @Nullable Leadership findLocallyConfirmedLeadership() {
         Leadership leadership = currentLeadership.get();
-        return leadership != null && localConfirmation.test(new Request(leadership.groupId(), leadership.term()))
+        return leadership != null && leadership.isConfirmedBy(localReport.get())
                 ? leadership
                 : null;
     }
@@ -74,29 +71,7 @@ final class LeadershipConfirmer {
         if (leadership == null || leadership.getFollowerQuorum() == 0) {
             outcome.complete(leadership != null);
         } else {
-            collectConfirmations(leadership, outcome);
-        }
-    }
-
-    private void collectConfirmations(Leadership leadership, CompletableFuture<Boolean> outcome) {
-        Request request = new Request(leadership.groupId(), leadership.term());
-        List<NodeAddress> followers = leadership.listFollowers();
-        int quorum = leadership.getFollowerQuorum();
-
-        AtomicInteger confirmationCount = new AtomicInteger();
-        AtomicInteger refusalCount = new AtomicInteger();
-        for (NodeAddress follower : followers) {
-            transport
-                    .call(follower, ENDPOINT, request, RaftNodeOptions.ELECTION_TIMEOUT_MILLIS)
-                    .whenComplete((isConfirmed, failure) -> {
-                        if (failure == null && isConfirmed) {
-                            if (confirmationCount.incrementAndGet() == quorum) {
-                                outcome.complete(true);
-                            }
-                        } else if (refusalCount.incrementAndGet() > followers.size() - quorum) {
-                            outcome.complete(false);
-                        }
-                    });
+            leadership.awaitConfirmation(TermReport.requestReports(transport, leadership.listFollowers(), RaftNodeOptions.ELECTION_TIMEOUT_MILLIS)).thenAccept(outcome::complete);
         }
     }
 

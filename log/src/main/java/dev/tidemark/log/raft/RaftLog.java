@@ -1,5 +1,7 @@
 package dev.tidemark.log.raft;
 
+import dev.tidemark.log.TermReport;
+import dev.tidemark.log.Leadership;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Preconditions;
@@ -160,6 +162,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Leadership> awaitAppliedCommits() {
+        return callReplica(RaftReplica::awaitAppliedCommits);
+    }
+
+    @Override
     public @Nullable NodeAddress findLeader() {
         RaftReplica current = replica;
         return current == null ? null : current.getStateMachine().findLeader();
@@ -257,8 +264,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                     return CompletableFuture.completedFuture(parts.feed().hasRecentPolls());
                 }));
         transport.register(
-                LeadershipConfirmer.ENDPOINT,
-                request -> servePeer(current -> CompletableFuture.completedFuture(current.confirmTerm(request))));
+                TermReport.ENDPOINT,
+                request -> servePeer(current -> CompletableFuture.completedFuture(current.reportTerm())));
         transport.register(VoteRestriction.COMMIT_BARRIER, request -> callReplica(RaftReplica::commitBarrier));
         transport.register(ReplicaReport.ENDPOINT, request -> CompletableFuture.completedFuture(createReport()));
         transport.register(LogStatus.ENDPOINT, request -> CompletableFuture.completedFuture(getStatus()));

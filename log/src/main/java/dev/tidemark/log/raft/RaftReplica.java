@@ -1,5 +1,7 @@
 package dev.tidemark.log.raft;
 
+import dev.tidemark.log.TermReport;
+import dev.tidemark.log.Leadership;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
@@ -71,7 +73,7 @@ final class RaftReplica implements AutoCloseable {
                 parts.leaderMonitor());
         rpcClient = new RaftRpcClient(transport, parts.gate(), parts.leaderMonitor());
         rpcServer = new RaftRpcServer(node, parts.gate(), parts.leaderMonitor(), parts.truncationLimit());
-        confirmer = new LeadershipConfirmer(transport, stateMachine::findLeadership, this::confirmTerm);
+        confirmer = new LeadershipConfirmer(transport, stateMachine::findLeadership, this::reportTerm);
         commitTimer = createTimer("tidemark.log.commit", "Time from a proposal to its application on the leader");
     }
 
@@ -148,9 +150,19 @@ final class RaftReplica implements AutoCloseable {
         });
     }
 
-    boolean confirmTerm(LeadershipConfirmer.Request request) {
-        return request.groupId().equals(node.getGroupId())
-                && parts.store().getStateFile().getState().term() <= request.term();
+    CompletableFuture<Leadership> awaitAppliedCommits() {
+        Leadership leadership = confirmer.findLocallyConfirmedLeadership();
+        if (leadership == null) {
+            return CompletableFuture.failedFuture(Leadership.createNotLeaderError(address));
+        }
+        return applyWaiters.awaitIndex(rpcClient.getAnnouncedCommitIndex()).thenApply(hasApplied -> {
+            requireLeader(hasApplied && leadership.equals(confirmer.findLocallyConfirmedLeadership()));
+            return leadership;
+        });
+    }
+
+    TermReport reportTerm() {
+        return new TermReport(node.getGroupId(), parts.store().getStateFile().getState().term());
     }
 
     /** Takes JRaft's lock, so it may block. */

@@ -1,5 +1,6 @@
 package dev.tidemark.log.raft;
 
+import dev.tidemark.log.Leadership;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;

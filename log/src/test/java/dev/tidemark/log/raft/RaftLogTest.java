@@ -1,5 +1,6 @@
 package dev.tidemark.log.raft;
 
+import dev.tidemark.log.Leadership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.SqlException;
