@@ -8,13 +8,17 @@ import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import dev.tidemark.transport.TransportException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +29,17 @@ import org.jspecify.annotations.Nullable;
  * <p>While no leader is known or a call is slow, the client probes all replicas. A replica that leads a later term
  * replaces the believed leader, and the calls pending on the old one fail at once. Failover therefore does not wait for
  * a call's timeout, even if the old leader is paused. An idle client sends nothing and needs no closing.
+ *
+ * <p>If the leader answers a probe through a follower but not one that is sent directly at the same time, calls go through that
+ * follower, until a direct probe is answered again.
  */
 public final class LeaderClient {
     private static final long TICK_MILLIS = 10;
     private static final long SLOW_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PROBE_TIMEOUT_MILLIS = 250;
+    /** A leader that resumes from a pause just as the direct probe times out must not seem to be cut off. */
+    private static final long RELAYED_PROBE_TIMEOUT_MILLIS = PROBE_TIMEOUT_MILLIS / 2;
+
     private static final int MAX_UNSENT_CALL_COUNT = 100_000;
     private static final Executor TICK_EXECUTOR = CompletableFuture.delayedExecutor(TICK_MILLIS, TimeUnit.MILLISECONDS);
 
@@ -43,6 +53,12 @@ public final class LeaderClient {
     private volatile @Nullable NodeAddress leader;
     /** The destination of all {@link #sentCalls}. It outlasts {@link #leader}, which a single failure resets. */
     private @Nullable NodeAddress lastLeader;
+
+    /** The follower through which calls reach {@link #lastLeader}, or null if they go directly. */
+    private volatile @Nullable NodeAddress relay;
+
+    /** The leader that each replica named in its last answer to a probe, unless a probe has failed since. */
+    private final Map<NodeAddress, NodeAddress> followedLeaders = new HashMap<>();
 
     private long leaderTerm;
     private boolean tickScheduled;
@@ -115,7 +131,8 @@ public final class LeaderClient {
                     .filter(call -> call.getRemainingMillis(nowNanos) <= 0)
                     .toList();
             expiredCalls.forEach(unsentCalls::remove);
-            needsProbe = !unsentCalls.isEmpty()
+            needsProbe = relay != null
+                    || !unsentCalls.isEmpty()
                     || (!sentCalls.isEmpty() && nowNanos - sentCalls.iterator().next().startNanos > SLOW_CALL_NANOS);
             if (!unsentCalls.isEmpty() || !sentCalls.isEmpty()) {
                 scheduleTick();
@@ -133,23 +150,37 @@ public final class LeaderClient {
     }
 
     private void probeReplica(NodeAddress target, List<NodeAddress> knownReplicas) {
+        NodeAddress follower;
         synchronized (lock) {
             if (!probesInFlight.add(target)) {
                 return;
             }
+            follower = relay != null && target.equals(leader) ? null : findFollower(target);
         }
+        CompletableFuture<LeaderClaim> relayedClaim = follower == null
+                ? new CompletableFuture<>()
+                : LeaderRelay.callLeader(
+                        transport,
+                        follower,
+                        target,
+                        LeaderClaim.ENDPOINT,
+                        Empty.INSTANCE,
+                        RELAYED_PROBE_TIMEOUT_MILLIS);
         transport
                 .call(target, LeaderClaim.ENDPOINT, Empty.INSTANCE, PROBE_TIMEOUT_MILLIS)
                 .whenComplete((claim, failure) -> {
                     synchronized (lock) {
                         probesInFlight.remove(target);
+                        followedLeaders.compute(target, (_, _) -> failure == null ? claim.leader() : null);
                     }
                     if (failure != null) {
+                        abandonRelayedCalls(target);
+                        relayedClaim.thenAccept(relayed -> acceptClaim(target, relayed.leadingTerm(), follower));
                         return;
                     }
                     NodeAddress redirect = claim.leader();
                     if (claim.leadingTerm() > 0) {
-                        acceptClaim(target, claim.leadingTerm());
+                        acceptClaim(target, claim.leadingTerm(), null);
                     } else if (redirect != null
                             && knownReplicas.contains(target)
                             && !knownReplicas.contains(redirect)) {
@@ -158,17 +189,41 @@ public final class LeaderClient {
                 });
     }
 
-    private void acceptClaim(NodeAddress claimant, long term) {
+    private void abandonRelayedCalls(NodeAddress follower) {
+        List<Call<?, ?>> abandonedCalls;
+        synchronized (lock) {
+            abandonedCalls = sentCalls.stream()
+                    .filter(call -> follower.equals(call.usedRelay))
+                    .toList();
+            abandonedCalls.forEach(sentCalls::remove);
+            leader = follower.equals(relay) ? null : leader;
+        }
+        abandonedCalls.forEach(call -> call.fail("the relay " + follower + " does not answer", true));
+    }
+
+    private @Nullable NodeAddress findFollower(NodeAddress target) {
+        List<NodeAddress> followers = followedLeaders.keySet().stream()
+                .filter(replica -> !replica.equals(target) && target.equals(followedLeaders.get(replica)))
+                .toList();
+        return followers.isEmpty()
+                ? null
+                : followers.get(ThreadLocalRandom.current().nextInt(followers.size()));
+    }
+
+    /** {@code newRelay} is the follower through which the claim arrived, or null if it arrived directly. */
+    private void acceptClaim(NodeAddress claimant, long term, @Nullable NodeAddress newRelay) {
         List<Call<?, ?>> abandonedCalls = new ArrayList<>();
         List<Call<?, ?>> releasedCalls;
         synchronized (lock) {
-            if (leader != null && term <= leaderTerm) {
+            boolean changesRoute = term == leaderTerm && !Objects.equals(newRelay, relay);
+            if (term == 0 || (leader != null && term <= leaderTerm && !changesRoute)) {
                 return;
             }
-            if (!claimant.equals(lastLeader)) {
+            if (!claimant.equals(lastLeader) || (newRelay != null && !newRelay.equals(relay))) {
                 abandonedCalls.addAll(sentCalls);
                 sentCalls.clear();
             }
+            relay = newRelay;
             leader = claimant;
             lastLeader = claimant;
             leaderTerm = term;
@@ -177,7 +232,10 @@ public final class LeaderClient {
             unsentCalls.clear();
         }
         releasedCalls.forEach(call -> call.send(claimant));
-        abandonedCalls.forEach(call -> call.fail("the log leader changed to " + claimant + " in term " + term, true));
+        abandonedCalls.forEach(call -> call.fail(
+                "the log leader is now " + claimant + " in term " + term
+                        + (newRelay == null ? "" : ", through " + newRelay),
+                true));
     }
 
     private final class Call<Q, R> {
@@ -186,6 +244,7 @@ public final class LeaderClient {
         private final long timeoutMillis;
         private final long startNanos = System.nanoTime();
         private final CompletableFuture<R> result = new CompletableFuture<>();
+        private volatile @Nullable NodeAddress usedRelay;
 
         Call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
             this.endpoint = endpoint;
@@ -198,17 +257,20 @@ public final class LeaderClient {
         }
 
         void send(NodeAddress target) {
-            transport
-                    .call(target, endpoint, request, Math.max(1, getRemainingMillis(System.nanoTime())))
-                    .whenComplete((response, failure) -> {
-                        if (failure == null) {
-                            unregister(false);
-                            result.complete(response);
-                        } else {
-                            handleFailure(
-                                    target, failure instanceof CompletionException ? failure.getCause() : failure);
-                        }
-                    });
+            long remainingMillis = Math.max(1, getRemainingMillis(System.nanoTime()));
+            NodeAddress follower = relay;
+            usedRelay = follower;
+            CompletableFuture<R> attempt = follower != null
+                    ? LeaderRelay.callLeader(transport, follower, target, endpoint, request, remainingMillis)
+                    : transport.call(target, endpoint, request, remainingMillis);
+            attempt.whenComplete((response, failure) -> {
+                if (failure == null) {
+                    unregister(false);
+                    result.complete(response);
+                } else {
+                    handleFailure(target, failure instanceof CompletionException ? failure.getCause() : failure);
+                }
+            });
         }
 
         void fail(String reason, boolean possiblyDelivered) {

@@ -1,13 +1,13 @@
 package dev.tidemark.log;
 
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.transport.NodeAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A term in which {@code leader} has started leading.
@@ -31,8 +31,10 @@ public record Leadership(String groupId, long term, NodeAddress leader, List<Nod
      * @param reports by the replica that was asked. Those of the leader and of replicas that are no members are ignored.
      */
     public CompletableFuture<Boolean> awaitConfirmation(Map<NodeAddress, CompletableFuture<TermReport>> reports) {
-        List<CompletableFuture<TermReport>> followerReports =
-                listFollowers().stream().map(reports::get).filter(Objects::nonNull).toList();
+        List<CompletableFuture<TermReport>> followerReports = listFollowers().stream()
+                .map(reports::get)
+                .filter(Objects::nonNull)
+                .toList();
         int quorum = getFollowerQuorum();
         if (quorum == 0 || followerReports.size() < quorum) {
             return CompletableFuture.completedFuture(quorum == 0);

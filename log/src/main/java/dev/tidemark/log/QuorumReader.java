@@ -40,7 +40,9 @@ final class QuorumReader {
         }
         Map<NodeAddress, CompletableFuture<TermReport>> reports = TermReport.requestReports(
                 transport,
-                replicas.get().stream().filter(replica -> !replica.equals(leader)).toList(),
+                replicas.get().stream()
+                        .filter(replica -> !replica.equals(leader))
+                        .toList(),
                 REPORT_TIMEOUT_MILLIS);
         return client.call(read.unconfirmed(), request, timeoutMillis)
                 .thenCompose(response -> response.leadership()

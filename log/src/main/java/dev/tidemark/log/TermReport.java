@@ -19,7 +19,8 @@ public record TermReport(String groupId, long term) {
     public static Map<NodeAddress, CompletableFuture<TermReport>> requestReports(
             Transport transport, List<NodeAddress> replicas, long timeoutMillis) {
         Map<NodeAddress, CompletableFuture<TermReport>> reports = new HashMap<>();
-        replicas.forEach(replica -> reports.put(replica, transport.call(replica, ENDPOINT, Empty.INSTANCE, timeoutMillis)));
+        replicas.forEach(
+                replica -> reports.put(replica, transport.call(replica, ENDPOINT, Empty.INSTANCE, timeoutMillis)));
         return reports;
     }
 }

@@ -22,8 +22,9 @@ import org.junit.jupiter.api.Test;
 class QuorumReaderTest {
     private static final LeaderRead<Empty, String> READ =
             LeaderRead.of(Endpoint.of("read", Lane.INTERACTIVE, Empty.class, String.class));
-    private static final List<NodeAddress> REPLICAS =
-            IntStream.range(0, 5).mapToObj(index -> new NodeAddress("replica" + index, 1)).toList();
+    private static final List<NodeAddress> REPLICAS = IntStream.range(0, 5)
+            .mapToObj(index -> new NodeAddress("replica" + index, 1))
+            .toList();
     private static final TermReport CURRENT = new TermReport("group", 7);
     private static final TermReport LATER = new TermReport("group", 8);
 
@@ -40,7 +41,9 @@ class QuorumReaderTest {
             transport.register(LeaderClaim.ENDPOINT, _ -> completedFuture(new LeaderClaim(leadingTerm, null)));
             transport.register(
                     TermReport.ENDPOINT,
-                    _ -> reports.get(address) instanceof TermReport report ? completedFuture(report) : new CompletableFuture<>());
+                    _ -> reports.get(address) instanceof TermReport report
+                            ? completedFuture(report)
+                            : new CompletableFuture<>());
             transport.register(READ.confirmed(), _ -> completedFuture("confirmed by the leader"));
             transport.register(
                     READ.unconfirmed(),

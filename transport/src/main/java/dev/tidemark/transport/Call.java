@@ -56,8 +56,8 @@ final class Call<Q, R> extends CompletableFuture<R> implements TimerTask {
     }
 
     boolean isCompressed() {
- return endpoint.isCompressed();
- }
+        return endpoint.isCompressed();
+    }
 
     void writeRequest(ByteWriter writer) {
         writer.writeFixedInt(HandlerRegistry.getEndpointId(endpoint));

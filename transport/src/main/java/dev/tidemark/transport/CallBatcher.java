@@ -40,7 +40,8 @@ final class CallBatcher {
 
     /** Runs the writer now, or at most half a round trip and {@link #MAX_WRITE_INTERVAL_NANOS} after its previous run. */
     void requestWrite(int unsentCount, int unansweredCount) {
-        long delayNanos = lastWriteNanos + roundTripNanos / 2 - eventLoop.ticker().nanoTime();
+        long delayNanos =
+                lastWriteNanos + roundTripNanos / 2 - eventLoop.ticker().nanoTime();
         if (unsentCount >= unansweredCount / BATCHES_IN_FLIGHT || delayNanos <= 0) {
             writeBatch();
         } else if (deferredWrite == null) {

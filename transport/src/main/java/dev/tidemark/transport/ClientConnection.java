@@ -127,7 +127,7 @@ final class ClientConnection {
             }
             try {
                 long callId = Frames.createCallId(++callCount, isRemote && call.isCompressed());
- call.writeRequest(writer.startFrame(callId));
+                call.writeRequest(writer.startFrame(callId));
                 writer.finishFrame();
                 call.setWriteNanos(nowNanos);
                 sentCalls.put(callId, call);

@@ -8,7 +8,8 @@ import dev.tidemark.core.codec.Codec;
  * @param name identifies it on the wire, and is unique in the cluster
  * @param isCompressed whether its requests and responses are compressed between hosts
  */
-public record Endpoint<Q, R>(String name, Lane lane, boolean isCompressed, Codec<Q> requestCodec, Codec<R> responseCodec) {
+public record Endpoint<Q, R>(
+        String name, Lane lane, boolean isCompressed, Codec<Q> requestCodec, Codec<R> responseCodec) {
     public static <Q, R> Endpoint<Q, R> of(String name, Lane lane, Class<Q> requestType, Class<R> responseType) {
         return new Endpoint<>(name, lane, false, Codec.of(requestType), Codec.of(responseType));
     }

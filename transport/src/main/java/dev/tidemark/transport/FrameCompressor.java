@@ -14,7 +14,8 @@ final class FrameCompressor implements AutoCloseable {
     /** A window of 128 KiB keeps the native memory of a stream below 1 MiB on each side. */
     private static final int WINDOW_LOG = 17;
 
-    private final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL).setWindowLog(WINDOW_LOG);
+    private final ZstdCompressCtx context =
+            new ZstdCompressCtx().setLevel(LEVEL).setWindowLog(WINDOW_LOG);
 
     /** Appends a frame with the first {@code length} bytes of {@code body} to {@code output}, which is direct. */
     void writeFrame(byte[] body, int length, ByteBuf output) {
@@ -32,7 +33,8 @@ final class FrameCompressor implements AutoCloseable {
             input.release();
         }
         int compressedBytes = maxBytes - target.remaining();
-        output.writeInt(Frames.COMPRESSED_FLAG | (Integer.BYTES + compressedBytes)).writeInt(length);
+        output.writeInt(Frames.COMPRESSED_FLAG | (Integer.BYTES + compressedBytes))
+                .writeInt(length);
         output.writerIndex(output.writerIndex() + compressedBytes);
     }
 

@@ -1,12 +1,12 @@
 package dev.tidemark.transport;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Preconditions;
 import dev.tidemark.core.codec.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -58,8 +58,8 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
         ByteReader reader = new ByteReader(array, 0, expectedBytes);
         if (readingLength) {
             int header = reader.readFixedInt();
- int length = header & ~Frames.COMPRESSED_FLAG;
- isCompressed = header != length;
+            int length = header & ~Frames.COMPRESSED_FLAG;
+            isCompressed = header != length;
             Preconditions.checkArgument(
                     length > 0 && length <= Frames.MAX_FRAME_BYTES, "invalid frame length %s", length);
             expect(length, false);

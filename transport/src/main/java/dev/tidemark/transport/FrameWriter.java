@@ -54,7 +54,10 @@ final class FrameWriter {
         if (batch == null) {
             batch = channel.alloc().directBuffer(Math.max(INITIAL_BYTES, Integer.BYTES + length));
         }
-        if (permitsCompression && length >= MIN_COMPRESSED_BODY_BYTES && length <= Frames.MAX_COMPRESSED_BODY_BYTES && channel.isOpen()) {
+        if (permitsCompression
+                && length >= MIN_COMPRESSED_BODY_BYTES
+                && length <= Frames.MAX_COMPRESSED_BODY_BYTES
+                && channel.isOpen()) {
             writeCompressed(array, length, batch);
         } else {
             batch.writeInt(length).writeBytes(array, 0, length);

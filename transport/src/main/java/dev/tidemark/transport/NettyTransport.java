@@ -168,7 +168,8 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
                                 key,
                                 _ -> new ClientConnection(
                                         target,
-lane, isRemote,
+                                        lane,
+                                        isRemote,
                                         options,
                                         clientTemplate,
                                         callerLoop != null

@@ -1,13 +1,13 @@
 package dev.tidemark.transport;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.net.Socket;
@@ -79,12 +79,16 @@ class NettyTransportTest {
         server.bindTo(meters);
         try (NettyTransport remote = new NettyTransport(new NodeAddress("remote", 1), 2, PeerOptions.PLAINTEXT)) {
             List<CompletableFuture<Bytes>> calls = IntStream.range(0, 5000)
-                    .mapToObj(length -> remote.call(serverAddress, endpoint, Bytes.wrap(new byte[length]), TIMEOUT_MILLIS))
+                    .mapToObj(length ->
+                            remote.call(serverAddress, endpoint, Bytes.wrap(new byte[length]), TIMEOUT_MILLIS))
                     .toList();
             IntStream.range(0, 5000)
                     .forEach(length -> assertThat(calls.get(length).join()).isEqualTo(Bytes.wrap(new byte[length])));
         }
-        assertThat(meters.get("tidemark.rpc.sent.bytes").tag("lane", "interactive").functionCounter().count())
+        assertThat(meters.get("tidemark.rpc.sent.bytes")
+                        .tag("lane", "interactive")
+                        .functionCounter()
+                        .count())
                 .isBetween(5000.0, 5000.0 * 100);
     }
 

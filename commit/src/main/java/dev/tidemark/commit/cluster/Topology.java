@@ -41,7 +41,10 @@ public record Topology(long version, Map<Integer, Node> nodes, List<List<Integer
 
     /** Returns on how many hosts the nodes with {@code role} run. */
     public long countHosts(Role role) {
-        return listNodes(role).stream().map(node -> node.address().host()).distinct().count();
+        return listNodes(role).stream()
+                .map(node -> node.address().host())
+                .distinct()
+                .count();
     }
 
     /** Returns the partitions that node {@code nodeId} hosts or is copying. */

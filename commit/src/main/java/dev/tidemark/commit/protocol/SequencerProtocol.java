@@ -1,9 +1,9 @@
 package dev.tidemark.commit.protocol;
 
-import dev.tidemark.log.LeaderRead;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.Row;
+import dev.tidemark.log.LeaderRead;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that the log leader serves. */
 public final class SequencerProtocol {
-    public static final Endpoint<SequencerRequest, SequencerResponse> SUBMIT =
-            Endpoint.of("sequencer.submit", Lane.INTERACTIVE, SequencerRequest.class, SequencerResponse.class).withCompression();
+    public static final Endpoint<SequencerRequest, SequencerResponse> SUBMIT = Endpoint.of(
+                    "sequencer.submit", Lane.INTERACTIVE, SequencerRequest.class, SequencerResponse.class)
+            .withCompression();
 
     /** Returns a state that includes everything committed before the call. Reads take their timestamp from it. */
     public static final Endpoint<StateRequest, StateResponse> GET_STATE =

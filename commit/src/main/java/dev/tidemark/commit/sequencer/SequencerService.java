@@ -1,9 +1,8 @@
 package dev.tidemark.commit.sequencer;
 
-import dev.tidemark.log.feed.EntryFormat;
-import dev.tidemark.commit.cluster.Topology;
 import com.google.common.base.Verify;
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerProtocol;
@@ -18,6 +17,7 @@ import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.log.LogStateMachine;
 import dev.tidemark.log.ReplicatedLog;
+import dev.tidemark.log.feed.EntryFormat;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;

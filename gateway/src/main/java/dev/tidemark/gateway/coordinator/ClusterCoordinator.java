@@ -33,7 +33,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     public ClusterCoordinator(
             int nodeId, QueryResources resources, Transport transport, LeaderClient leader, MeterRegistry registry) {
-        this(Services.create(nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, resources, transport, LeaderCaller.of(leader)));
+        this(Services.create(
+                nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, resources, transport, LeaderCaller.of(leader)));
         services.views().startPolling();
         registry.gauge("tidemark.coordinator.history.holds", services.holds(), Set::size);
     }

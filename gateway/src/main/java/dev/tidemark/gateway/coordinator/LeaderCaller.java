@@ -1,7 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.log.LeaderRead;
 import dev.tidemark.log.LeaderClient;
+import dev.tidemark.log.LeaderRead;
 import dev.tidemark.transport.Endpoint;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,10 +1,10 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.commit.cluster.Topology;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
-import java.util.Arrays;
+import dev.tidemark.commit.cluster.Topology;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,7 +54,11 @@ final class ReplicaChooser {
      * read prefers the local replica, and then this gateway's own choice among the replicas, if it has one.
      */
     int chooseReplica(
-            Topology topology, List<Integer> replicas, Set<Integer> excludedNodeIds, int rotation, boolean isSelective) {
+            Topology topology,
+            List<Integer> replicas,
+            Set<Integer> excludedNodeIds,
+            int rotation,
+            boolean isSelective) {
         int preferredNodeId = isSelective ? findPreferredReplica(topology, replicas) : -1;
         int bestNodeId = -1;
         long bestScore = Long.MIN_VALUE;
@@ -121,7 +125,9 @@ final class ReplicaChooser {
         long hostCount = topology.countHosts(Topology.Role.GATEWAY);
         return new GatewayRank(
                 topology.version(),
-                hostCount < MIN_GATEWAY_HOST_COUNT ? -1 : Iterables.indexOf(gateways, node -> node.id() == localNodeId));
+                hostCount < MIN_GATEWAY_HOST_COUNT
+                        ? -1
+                        : Iterables.indexOf(gateways, node -> node.id() == localNodeId));
     }
 
     private boolean isSuspected(int nodeId) {

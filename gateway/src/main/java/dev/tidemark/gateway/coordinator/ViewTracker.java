@@ -88,23 +88,24 @@ final class ViewTracker implements AutoCloseable {
         ClusterView known = getView();
         SequencerProtocol.StateRequest request = new SequencerProtocol.StateRequest(
                 known.catalog().version(), known.topology().version());
-        leader.readState(SequencerProtocol.READ_STATE, request, CALL_TIMEOUT_MILLIS).whenComplete((response, failure) -> {
-            ClusterView latest = failure == null ? installView(known, response) : known;
-            CompletableFuture<ClusterView> next;
-            synchronized (this) {
-                next = nextRefresh;
-                nextRefresh = null;
-                callInFlight = next != null;
-            }
-            if (next != null) {
-                callLeader(next);
-            }
-            if (failure == null) {
-                refresh.complete(latest);
-            } else {
-                refresh.completeExceptionally(failure);
-            }
-        });
+        leader.readState(SequencerProtocol.READ_STATE, request, CALL_TIMEOUT_MILLIS)
+                .whenComplete((response, failure) -> {
+                    ClusterView latest = failure == null ? installView(known, response) : known;
+                    CompletableFuture<ClusterView> next;
+                    synchronized (this) {
+                        next = nextRefresh;
+                        nextRefresh = null;
+                        callInFlight = next != null;
+                    }
+                    if (next != null) {
+                        callLeader(next);
+                    }
+                    if (failure == null) {
+                        refresh.complete(latest);
+                    } else {
+                        refresh.completeExceptionally(failure);
+                    }
+                });
     }
 
     private ClusterView installView(ClusterView known, SequencerProtocol.StateResponse response) {

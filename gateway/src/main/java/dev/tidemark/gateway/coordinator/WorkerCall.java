@@ -265,7 +265,12 @@ final class WorkerCall implements AutoCloseable {
         for (Page page : pendingPages) {
             int pageRotation = isBulk ? rotation + page.cursor.partition() : rotation;
             int nodeId = context.chooser()
-                    .chooseReplica(context.topology().get(), getReplicas(page), page.getExcludedNodeIds(), pageRotation, !isBulk);
+                    .chooseReplica(
+                            context.topology().get(),
+                            getReplicas(page),
+                            page.getExcludedNodeIds(),
+                            pageRotation,
+                            !isBulk);
             if (nodeId >= 0) {
                 page.recordSend(nodeId, nowNanos);
                 pagesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(page);

@@ -11,6 +11,7 @@ import dev.tidemark.transport.Lane;
  * @param partitions the bytes of a {@link java.util.BitSet}
  */
 record FeedRequest(long afterTimestamp, long nextIndex, Bytes partitions) {
-    static final Endpoint<FeedRequest, FeedResponse> ENDPOINT =
-            Endpoint.of("log.feed", Lane.FEED, FeedRequest.class, FeedResponse.class).withCompression();
+    static final Endpoint<FeedRequest, FeedResponse> ENDPOINT = Endpoint.of(
+                    "log.feed", Lane.FEED, FeedRequest.class, FeedResponse.class)
+            .withCompression();
 }

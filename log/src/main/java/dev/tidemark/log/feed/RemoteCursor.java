@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -61,8 +60,9 @@ final class RemoteCursor implements LogFeed.Cursor {
 
     private record Attempt(NodeAddress replica, FeedRequest request, long startNanos) {}
 
-    RemoteCursor(Transport transport, Supplier<List<NodeAddress>> replicas, SourceSelector selector, FeedRequest position) {
- this.selector = selector;
+    RemoteCursor(
+            Transport transport, Supplier<List<NodeAddress>> replicas, SourceSelector selector, FeedRequest position) {
+        this.selector = selector;
         this.transport = transport;
         this.replicas = replicas;
         this.position = position;

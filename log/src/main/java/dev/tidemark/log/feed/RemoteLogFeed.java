@@ -22,7 +22,7 @@ public final class RemoteLogFeed implements LogFeed {
      * @param followerRotation nodes with consecutive values prefer different followers
      */
     public RemoteLogFeed(Transport transport, Supplier<List<NodeAddress>> replicas, int followerRotation) {
- this.followerRotation = followerRotation;
+        this.followerRotation = followerRotation;
         this.transport = transport;
         this.replicas = replicas;
     }
@@ -32,7 +32,10 @@ public final class RemoteLogFeed implements LogFeed {
         BitSet partitionBits = new BitSet();
         partitions.forEach(partitionBits::set);
         RemoteCursor cursor = new RemoteCursor(
-                transport, replicas, new SourceSelector(transport.getLocalAddress(), followerRotation), new FeedRequest(afterTimestamp, 0, Bytes.wrap(partitionBits.toByteArray())));
+                transport,
+                replicas,
+                new SourceSelector(transport.getLocalAddress(), followerRotation),
+                new FeedRequest(afterTimestamp, 0, Bytes.wrap(partitionBits.toByteArray())));
         cursor.runTick();
         return cursor;
     }

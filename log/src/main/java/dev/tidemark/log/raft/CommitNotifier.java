@@ -1,7 +1,7 @@
 package dev.tidemark.log.raft;
 
-import dev.tidemark.log.Leadership;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import dev.tidemark.log.Leadership;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.NodeAddress;

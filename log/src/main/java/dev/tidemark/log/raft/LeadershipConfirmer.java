@@ -1,15 +1,9 @@
 package dev.tidemark.log.raft;
 
-import dev.tidemark.log.TermReport;
 import dev.tidemark.log.Leadership;
-import dev.tidemark.transport.Endpoint;
-import dev.tidemark.transport.Lane;
-import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.log.TermReport;
 import dev.tidemark.transport.Transport;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +21,7 @@ final class LeadershipConfirmer {
     private boolean isRoundRunning;
 
     LeadershipConfirmer(
-            Transport transport,
-            Supplier<@Nullable Leadership> currentLeadership,
-            Supplier<TermReport> localReport) {
+            Transport transport, Supplier<@Nullable Leadership> currentLeadership, Supplier<TermReport> localReport) {
         this.transport = transport;
         this.currentLeadership = currentLeadership;
         this.localReport = localReport;
@@ -54,11 +46,10 @@ final class LeadershipConfirmer {
     }
 
     /** The state machine hears late that the leader has itself voted in a higher term. */
-    @Nullable Leadership findLocallyConfirmedLeadership() {
+    @Nullable
+    Leadership findLocallyConfirmedLeadership() {
         Leadership leadership = currentLeadership.get();
-        return leadership != null && leadership.isConfirmedBy(localReport.get())
-                ? leadership
-                : null;
+        return leadership != null && leadership.isConfirmedBy(localReport.get()) ? leadership : null;
     }
 
     private void runRound(CompletableFuture<Boolean> round) {
@@ -71,7 +62,10 @@ final class LeadershipConfirmer {
         if (leadership == null || leadership.getFollowerQuorum() == 0) {
             outcome.complete(leadership != null);
         } else {
-            leadership.awaitConfirmation(TermReport.requestReports(transport, leadership.listFollowers(), RaftNodeOptions.ELECTION_TIMEOUT_MILLIS)).thenAccept(outcome::complete);
+            leadership
+                    .awaitConfirmation(TermReport.requestReports(
+                            transport, leadership.listFollowers(), RaftNodeOptions.ELECTION_TIMEOUT_MILLIS))
+                    .thenAccept(outcome::complete);
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.tidemark.log.raft;
 
-import dev.tidemark.log.TermReport;
-import dev.tidemark.log.Leadership;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Preconditions;
@@ -11,11 +9,14 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LeaderClaim;
+import dev.tidemark.log.LeaderRelay;
+import dev.tidemark.log.Leadership;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.LogOptions;
 import dev.tidemark.log.LogStateMachine;
 import dev.tidemark.log.LogStatus;
 import dev.tidemark.log.ReplicatedLog;
+import dev.tidemark.log.TermReport;
 import dev.tidemark.log.feed.EntryFormat;
 import dev.tidemark.log.feed.FeedServer;
 import dev.tidemark.log.rejoin.RejoinDecision;
@@ -274,6 +275,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             return CompletableFuture.completedFuture(
                     new LeaderClaim(leadership == null ? 0 : leadership.term(), findLeader()));
         });
+        LeaderRelay.register(transport, this::findLeader);
         transport.register(OVERRIDE_REJOIN_GATE, request -> {
             overrideRejoinGate();
             return CompletableFuture.completedFuture(Empty.INSTANCE);

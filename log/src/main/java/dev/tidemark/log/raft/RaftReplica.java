@@ -1,7 +1,5 @@
 package dev.tidemark.log.raft;
 
-import dev.tidemark.log.TermReport;
-import dev.tidemark.log.Leadership;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
@@ -16,7 +14,9 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.log.AppendResult;
+import dev.tidemark.log.Leadership;
 import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.TermReport;
 import dev.tidemark.log.feed.EntryFormat;
 import dev.tidemark.log.rejoin.VoteRestriction;
 import dev.tidemark.log.store.EntryId;
@@ -162,7 +162,8 @@ final class RaftReplica implements AutoCloseable {
     }
 
     TermReport reportTerm() {
-        return new TermReport(node.getGroupId(), parts.store().getStateFile().getState().term());
+        return new TermReport(
+                node.getGroupId(), parts.store().getStateFile().getState().term());
     }
 
     /** Takes JRaft's lock, so it may block. */

@@ -1,6 +1,5 @@
 package dev.tidemark.log.raft;
 
-import dev.tidemark.log.Leadership;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -13,6 +12,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.tidemark.core.FailStop;
+import dev.tidemark.log.Leadership;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.LogStateMachine;
 import dev.tidemark.log.feed.EntryFormat;

@@ -35,8 +35,10 @@ class SourceSelectorTest {
         assertThat(selectSource(selector)).isEqualTo(SECOND);
         selector.avoidReplica(SECOND, 0);
         assertThat(selector.selectSource(REPLICAS, LEADER, SECOND)).isEqualTo(LEADER);
-        assertThat(selector.isProbeDue(FIRST, SourceSelector.PROBE_INTERVAL_NANOS)).isFalse();
-        assertThat(selector.isProbeDue(FIRST, SourceSelector.PROBE_INTERVAL_NANOS + 1)).isTrue();
+        assertThat(selector.isProbeDue(FIRST, SourceSelector.PROBE_INTERVAL_NANOS))
+                .isFalse();
+        assertThat(selector.isProbeDue(FIRST, SourceSelector.PROBE_INTERVAL_NANOS + 1))
+                .isTrue();
         selector.restoreReplica(FIRST);
         assertThat(selectSource(selector)).isEqualTo(FIRST);
     }

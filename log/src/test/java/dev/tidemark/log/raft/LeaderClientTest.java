@@ -71,11 +71,38 @@ class LeaderClientTest {
         }
     }
 
+    @Test
+    void callsThroughAFollowerWhileCutOffFromOnlyTheLeader() {
+        try (LogCluster cluster = startCluster()) {
+            NodeAddress leader = cluster.awaitConvergence().address();
+            List<NodeAddress> followers = cluster.listOthers(leader);
+            Transport transport = cluster.startClient();
+            NodeAddress local = transport.getLocalAddress();
+            LeaderClient client = new LeaderClient(transport, cluster::getAddresses);
+            assertReadsNextCommit(cluster, client);
+
+            cluster.getNetwork().blockLink(local, leader);
+            assertReadsNextCommit(cluster, client);
+            for (NodeAddress follower : followers) {
+                cluster.getNetwork().healPartitions();
+                cluster.getNetwork().blockLink(leader, local);
+                cluster.getNetwork().blockLink(local, follower);
+                assertReadsNextCommit(cluster, client);
+            }
+
+            cluster.getNetwork().healPartitions();
+            followers.forEach(follower -> cluster.getNetwork().blockLink(local, follower));
+            assertReadsNextCommit(cluster, client);
+        }
+    }
+
     private LogCluster startCluster() {
         LogCluster cluster = new LogCluster(directory, 3).startAll();
         cluster.listRunningReplicas()
                 .forEach(replica -> READ.register(
-                        replica.transport(), replica.log(), _ -> replica.stateMachine().getLastTimestamp()));
+                        replica.transport(),
+                        replica.log(),
+                        _ -> replica.stateMachine().getLastTimestamp()));
         return cluster;
     }
 

@@ -1,11 +1,11 @@
 package dev.tidemark.log.raft;
 
-import dev.tidemark.log.Leadership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LeaderClient;
+import dev.tidemark.log.Leadership;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.LogStatus;
 import dev.tidemark.transport.Endpoint;

@@ -113,7 +113,8 @@ final class Node implements AutoCloseable {
     private Worker openWorker(Transport transport, NodeBudget budget) throws IOException {
         WorkerOptions options = new WorkerOptions(
                 directory.getWorkerDirectory(), config.id(), budget.workerBytes(), budget.processorCount());
-        return Worker.open(options, transport, new RemoteLogFeed(transport, controller::getLogReplicas, config.id()), registry);
+        return Worker.open(
+                options, transport, new RemoteLogFeed(transport, controller::getLogReplicas, config.id()), registry);
     }
 
     private void startGateway(ClusterCoordinator clusterCoordinator, NettyTransport transport) throws IOException {
