@@ -425,6 +425,11 @@ public final class LiveStatement implements AutoCloseable {
         }
 
         @Override
+        public List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
+            return Objects.requireNonNull(source).readPacked(spec, columns, timestamp);
+        }
+
+        @Override
         public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
             return Objects.requireNonNull(source).readChanges(spec, afterTimestamp, timestamp);
         }

@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -62,6 +63,14 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
         List<Update> ownUpdates = ownChanges.selectUpdates(spec, getReadableTable(spec));
         UpdateCursor rows = committed.read(spec, timestamp, shortcut);
         return ownUpdates.isEmpty() ? rows : new AdjustedCursor(rows, Set.of(), Updates.accumulate(spec, ownUpdates));
+    }
+
+    @Override
+    public List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
+        List<Update> ownUpdates =
+                (timestamp == currentTimestamp ? current : previous).selectUpdates(spec, getReadableTable(spec));
+        List<Update> packed = committed.readPacked(spec, columns, timestamp);
+        return ownUpdates.isEmpty() ? packed : PackedRows.applyChanges(packed, ownUpdates, columns);
     }
 
     @Override

@@ -181,6 +181,17 @@ final class RecordingSource implements DataSource {
                         : remote.read(missing, timestamp));
     }
 
+    @Override
+    public List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
+        List<Update> packed = new ArrayList<>(1);
+        recordRead(
+                        spec.withReduction(new ReadSpec.Packed(columns)),
+                        timestamp,
+                        _ -> UpdateCursor.of(remote.readPacked(spec, columns, timestamp)))
+                .drain(packed::add);
+        return packed;
+    }
+
     /** {@code opener} reads the part of {@code spec} that the working set lacks. */
     private UpdateCursor recordRead(ReadSpec spec, long timestamp, Function<ReadSpec, UpdateCursor> opener) {
         // Updates cannot be applied to the first rows of a selection, so the working set holds them only as a hint.

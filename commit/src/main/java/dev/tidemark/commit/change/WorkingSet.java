@@ -7,6 +7,7 @@ import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -104,7 +105,7 @@ public final class WorkingSet {
         try {
             for (Group group : groups.values()) {
                 if (!isHint(group.shape)) {
-                    cursors.put(group, source.readChanges(group.createSpec(), afterTimestamp, timestamp));
+                    cursors.put(group, source.readChanges(group.createChangeSpec(), afterTimestamp, timestamp));
                 }
             }
             for (Map.Entry<Group, UpdateCursor> entry : cursors.entrySet()) {
@@ -195,6 +196,10 @@ public final class WorkingSet {
                             : new HashSet<>(rowsByKey.keySet()));
         }
 
+        ReadSpec createChangeSpec() {
+            return shape.reduction() instanceof ReadSpec.Packed ? shape.withReduction(null) : createSpec();
+        }
+
         ReadSpec createSpec(Set<Bytes> keys) {
             return withKeys(shape, keys);
         }
@@ -226,6 +231,9 @@ public final class WorkingSet {
         }
 
         private List<Update> mergeChanges(List<Update> rows, List<Update> changes) {
+            if (shape.reduction() instanceof ReadSpec.Packed(ReadSpec.Columns columns)) {
+                return PackedRows.applyChanges(rows, changes, columns);
+            }
             List<Update> all = new ArrayList<>(rows);
             all.addAll(changes);
             if (shape.reduction() instanceof ReadSpec.Accumulate accumulate) {

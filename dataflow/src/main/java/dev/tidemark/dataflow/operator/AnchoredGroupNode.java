@@ -1,9 +1,9 @@
 package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * dataflow depends on the anchors and on one accumulation of the facts. The stored copy only supplies the result of the latter.
  */
 final class AnchoredGroupNode implements Node {
-    /** A fold evaluates every anchor, and its budget suffices for about this many. */
-    private static final int MAX_ANCHOR_COUNT = 1024;
+
+    /** The heap of one anchor and of its key in a read. */
+    private static final long ANCHOR_BYTES = 256;
 
     private static final int MAX_UNSUITABLE_GROUP_COUNT = 1024;
     private static final long UNSUITABLE_MICROS = 10_000_000;
@@ -91,7 +93,11 @@ final class AnchoredGroupNode implements Node {
 
         private GroupId identifyGroup(@Nullable List<Row> keys) {
             List<ReadSpec> reads = new ArrayList<>(1);
-            join.anchors().collectInitialReads(execution.getContext(), reads);
+            if (join.anchors() instanceof PackedScanNode scan) {
+                reads.add(scan.createSpec(keys, execution.getContext()));
+            } else {
+                join.anchors().collectInitialReads(execution.getContext(), reads);
+            }
             return new GroupId(keys == null ? null : keys.getFirst(), reads);
         }
 
@@ -149,24 +155,27 @@ final class AnchoredGroupNode implements Node {
         private final ListingSource anchorSource;
         private final Execution memory;
         private final Operator anchorOperator;
-        private final Multiset<Row> anchors = new Multiset<>();
+        private List<Update> anchors = List.of();
         private List<AnchoredJoin.FactRead> factReads = List.of();
 
         Group(Execution execution) {
             this.execution = execution;
-            anchorSource = new ListingSource(execution.getSource(), new LinkedHashSet<>(2));
+            anchorSource = new ListingSource(execution.getSource());
             memory = execution.createChild(execution.isLive(), anchorSource);
             anchorOperator = join.anchors().start(memory);
         }
 
         /** Returns false if the anchors are too many, or are not those of one group with distinct join keys. */
         boolean tryLoadAnchors(@Nullable List<Row> keys, long timestamp) {
-            List<Update> rows = memory.tryCollect(anchorOperator.loadRows(keys, timestamp), MAX_ANCHOR_COUNT);
+            List<Update> rows = memory.tryCollect(anchorOperator.loadRows(keys, timestamp), PackedRows.MAX_ROW_COUNT);
             if (rows == null) {
                 return false;
             }
-            rows.forEach(this::addAnchor);
-            factReads = join.deriveReads(anchors, execution.getContext());
+
+            setAnchors(
+                    anchorSource.returnsDistinctRows && join.anchors() instanceof PackedScanNode
+                            ? rows
+                            : Cursors.consolidate(rows));
             return factReads.isEmpty()
                     || (factReads.size() == 1 && factReads.getFirst().multiplier() == 1);
         }
@@ -175,9 +184,12 @@ final class AnchoredGroupNode implements Node {
             UpdateCursor anchorChanges = anchorOperator.advance(afterTimestamp, timestamp);
             return Cursors.defer(anchorChanges, () -> {
                 List<AnchoredJoin.FactRead> previousReads = factReads;
-                anchorChanges.drain(this::addAnchor);
+                List<Update> changes = memory.consolidateUpdates(anchorChanges);
                 anchorSource.reads.clear();
-                factReads = join.deriveReads(anchors, execution.getContext());
+                if (!changes.isEmpty()) {
+                    setAnchors(Cursors.consolidate(
+                            Stream.concat(anchors.stream(), changes.stream()).toList()));
+                }
                 DataSource source = execution.getSource();
                 return factReads.equals(previousReads)
                         ? openReads(factReads, 1, spec -> source.readChanges(spec, afterTimestamp, timestamp))
@@ -187,9 +199,10 @@ final class AnchoredGroupNode implements Node {
             });
         }
 
-        private void addAnchor(Update update) {
-            memory.reserveBytes(Long.signum(update.diff()) * Execution.estimateBytes(update.row()));
-            anchors.add(update.row(), update.diff());
+        private void setAnchors(List<Update> distinctRows) {
+            memory.reserveBytes(ANCHOR_BYTES * (distinctRows.size() - anchors.size()));
+            anchors = distinctRows;
+            factReads = join.deriveReads(anchors, execution.getContext());
         }
 
         private UpdateCursor openReads(
@@ -203,10 +216,27 @@ final class AnchoredGroupNode implements Node {
         }
     }
 
-    /** Adds the reads of {@code source} to {@code reads}. */
-    private record ListingSource(DataSource source, Set<ReadSpec> reads) implements DataSource {
+    /** Lists the reads of the anchors. */
+    private static final class ListingSource implements DataSource {
+        private final DataSource source;
+        private final Set<ReadSpec> reads = new LinkedHashSet<>(2);
+
+        /** Whether all rows so far were packed. */
+        private boolean returnsDistinctRows = true;
+
+        ListingSource(DataSource source) {
+            this.source = source;
+        }
+
+        @Override
+        public List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
+            reads.add(spec);
+            return source.readPacked(spec, columns, timestamp);
+        }
+
         @Override
         public UpdateCursor read(ReadSpec spec, long timestamp) {
+            returnsDistinctRows = false;
             reads.add(spec);
             return source.read(spec, timestamp);
         }

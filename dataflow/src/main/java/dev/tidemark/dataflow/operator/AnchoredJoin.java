@@ -1,9 +1,9 @@
 package dev.tidemark.dataflow.operator;
 
 import com.google.common.collect.Iterables;
-import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
@@ -40,6 +40,9 @@ record AnchoredJoin(
 
     /** The additive rows of {@code spec} count {@code multiplier} times. */
     record FactRead(ReadSpec spec, long multiplier) {}
+
+    /** The anchors that contribute in the same way. */
+    private record Partition(Row groupValues, long multiplier) {}
 
     /** Returns the parts of {@code scan} when it is loaded by {@code keyColumns}, or null if it has another shape. */
     static @Nullable AnchoredJoin find(
@@ -116,7 +119,8 @@ record AnchoredJoin(
         LinearPlan joined = new LinearPlan(factRows.source(), factRows.conjuncts(), joinedColumns);
         List<Expression> outputs = joined.substituteAll(rows.outputs());
         return new AnchoredJoin(
-                compiler.compile(
+                compileAnchors(
+                        compiler,
                         anchors,
                         anchorKeys.stream()
                                 .map(column -> factKeys.size() + groupColumns.indexOf(column))
@@ -131,20 +135,32 @@ record AnchoredJoin(
                 groupTypes);
     }
 
-    /** Returns reads whose sum is the additive rows that {@code anchorRows} join. There is one if they form one group. */
-    List<FactRead> deriveReads(Multiset<Row> anchorRows, StatementContext context) {
-        record Partition(List<@Nullable Object> groupValues, long multiplier) {}
+    private static Node compileAnchors(NodeCompiler compiler, Plan anchors, List<Integer> keyColumns) {
+        LinearPlan rows = LinearPlan.collapse(anchors);
+        List<Integer> columns = mapColumns(rows, PlanAnalysis.listColumns(anchors));
+        return rows.getFilteredSource() instanceof Plan.Scan scan && !columns.contains(-1)
+                ? new PackedScanNode(
+                        compiler.createAccess(scan, mapColumns(rows, keyColumns)), new ReadSpec.Columns(columns))
+                : compiler.compile(anchors, keyColumns);
+    }
+
+    /** Returns reads whose sum is the additive rows that the distinct {@code anchorRows} join. There is one if they form one group. */
+    List<FactRead> deriveReads(List<Update> anchorRows, StatementContext context) {
         Map<Partition, List<Row>> keysByPartition = new LinkedHashMap<>(2);
-        anchorRows.forEach((row, count) -> {
-            List<@Nullable Object> values = Arrays.asList(row.getValues());
-            if (!values.subList(0, joinKeyCount).contains(null)) {
-                keysByPartition
-                        .computeIfAbsent(
-                                new Partition(values.subList(joinKeyCount, values.size()), count),
-                                _ -> new ArrayList<>())
-                        .add(row);
+        Update previous = null;
+        List<Row> partitionKeys = new ArrayList<>(0);
+        for (Update anchor : anchorRows) {
+            if (hasNullKey(anchor.row())) {
+                continue;
             }
-        });
+            if (previous == null || !isSamePartition(previous, anchor)) {
+                Partition partition = new Partition(
+                        anchor.row().slice(joinKeyCount, anchor.row().getWidth()), anchor.diff());
+                partitionKeys = keysByPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
+                previous = anchor;
+            }
+            partitionKeys.add(anchor.row());
+        }
         List<FactRead> reads = new ArrayList<>(keysByPartition.size());
         keysByPartition.forEach((partition, keys) -> {
             Accumulation bound = bindGroup(partition.groupValues(), context);
@@ -158,10 +174,26 @@ record AnchoredJoin(
         return reads;
     }
 
-    private Accumulation bindGroup(List<@Nullable Object> groupValues, StatementContext context) {
+    private boolean hasNullKey(Row anchor) {
+        for (int column = 0; column < joinKeyCount; column++) {
+            if (anchor.get(column) == null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isSamePartition(Update left, Update right) {
+        int width = left.row().getWidth();
+        return left.diff() == right.diff()
+                && Arrays.equals(
+                        left.row().getValues(), joinKeyCount, width, right.row().getValues(), joinKeyCount, width);
+    }
+
+    private Accumulation bindGroup(Row groupValues, StatementContext context) {
         List<Expression> columns =
                 new ArrayList<>(LinearPlan.createColumns(facts.getTable().getColumnTypes()));
-        for (int index = 0; index < groupValues.size(); index++) {
+        for (int index = 0; index < groupValues.getWidth(); index++) {
             columns.add(new Expression.Constant(groupValues.get(index), groupTypes.get(index)));
         }
         return ScanNode.bindAccumulation(

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.source;
 
+import dev.tidemark.core.Update;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,11 @@ public interface DataSource {
     /** Returns what {@link #read(ReadSpec, long)} does, from {@code shortcut} as far as the rows are committed. */
     default UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
         return servesCommittedHistory() ? shortcut.opener().apply(this) : read(spec, timestamp);
+    }
+
+    /** Returns {@code columns} of the rows that {@code spec}, which has no reduction, selects, as {@link PackedRows}. */
+    default List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
+        return PackedRows.packRows(read(spec, timestamp), columns);
     }
 
     /**

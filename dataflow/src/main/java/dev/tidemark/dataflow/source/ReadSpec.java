@@ -28,6 +28,10 @@ public record ReadSpec(
         return new ReadSpec(tableId, newCondition, filter, reduction);
     }
 
+    public ReadSpec withReduction(@Nullable Reduction newReduction) {
+        return new ReadSpec(tableId, condition, filter, newReduction);
+    }
+
     /** Work that replicas do on the selected rows before they send them. */
     public sealed interface Reduction {}
 
@@ -39,6 +43,9 @@ public record ReadSpec(
             return Row.of(values);
         }
     }
+
+    /** Marks the result of {@link DataSource#readPacked} in a commit request. Replicas never see it. */
+    public record Packed(Columns columns) implements Reduction {}
 
     /**
      * Returns additive rows, each with a diff of 1 and possibly several per key.

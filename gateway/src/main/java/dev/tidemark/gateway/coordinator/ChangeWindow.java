@@ -63,8 +63,9 @@ final class ChangeWindow {
 
     /** Discards the changes up to {@code timestamp}, and further ones while it is larger than {@code maxBytes}. */
     void discardChanges(long timestamp, long maxBytes) {
-        since = Math.clamp(timestamp, since, frontier);
-        while (!changes.isEmpty() && (changes.getFirst().timestamp() <= since || sizeBytes > maxBytes)) {
+
+        while (!changes.isEmpty()
+                && (changes.getFirst().timestamp() <= Math.max(since, timestamp) || sizeBytes > maxBytes)) {
             Change oldest = changes.removeFirst();
             since = Math.max(since, oldest.timestamp());
             sizeBytes -= oldest.sizeBytes();

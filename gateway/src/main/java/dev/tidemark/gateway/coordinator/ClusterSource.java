@@ -11,6 +11,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -94,27 +95,47 @@ public final class ClusterSource implements DataSource {
 
     @Override
     public UpdateCursor readRecentChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        // A reader that names a replica must see that replica's answer.
-        List<Update> updates = spec.condition() instanceof KeyCondition.Equal equal
+        List<Update> updates = findRecentChanges(spec, afterTimestamp, timestamp);
+        return updates == null
+                ? readChanges(spec, afterTimestamp, timestamp)
+                : UpdateCursor.of(Updates.accumulate(spec, updates));
+    }
+
+    @Override
+    public List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
+        Supplier<List<Update>> reader = () -> PackedRows.packRows(read(spec, timestamp), columns);
+        return findSharedCondition(spec) == null
+                ? reader.get()
+                : recentChanges.readPacked(
+                        spec, columns, timestamp, (after, last) -> findRecentChanges(spec, after, last), reader);
+    }
+
+    /** Returns the condition of {@code spec} if {@link RecentChanges} can serve it. A reader of one replica bypasses that. */
+    private KeyCondition.@Nullable Equal findSharedCondition(ReadSpec spec) {
+        return spec.condition() instanceof KeyCondition.Equal equal
                         && context.replicaIndex() == null
                         && (spec.reduction() == null || spec.reduction() instanceof ReadSpec.Accumulate)
-                ? recentChanges.findUpdates(
+                ? equal
+                : null;
+    }
+
+    private @Nullable List<Update> findRecentChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        KeyCondition.Equal condition = findSharedCondition(spec);
+        List<Update> updates = condition == null
+                ? null
+                : recentChanges.findUpdates(
                         catalog.get().getTable(spec.tableId()),
-                        equal,
+                        condition,
                         afterTimestamp,
                         timestamp,
                         (after, last) -> readHistory(ReadSpec.of(spec.tableId(), KeyCondition.ALL), after, last),
-                        context.cancellation().get())
-                : null;
-        if (updates == null) {
-            return readChanges(spec, afterTimestamp, timestamp);
-        }
-        if (!updates.isEmpty() && spec.filter() != null) {
+                        context.cancellation().get());
+        if (updates != null && !updates.isEmpty()) {
             RowSelector selector = RowSelector.compile(spec);
             updates.removeIf(update -> !selector.matchesFilter(update.row()));
+            changeCount.addAndGet(updates.size());
         }
-        changeCount.addAndGet(updates.size());
-        return UpdateCursor.of(Updates.accumulate(spec, updates));
+        return updates;
     }
 
     @Override

@@ -1,0 +1,90 @@
+package dev.tidemark.dataflow.source;
+
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Multiset;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.WorkBudget;
+import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Some columns of a few rows that rarely change, consolidated into one binary value. A gateway caches it, and it passes through
+ * transactions and commit requests at the cost of one row. An empty list stands for rows that are too many or too large.
+ */
+public final class PackedRows {
+    /** A fold unpacks every row, and its budget suffices for about this many. */
+    public static final int MAX_ROW_COUNT = 1024;
+
+    private static final int MAX_BYTES = 64 << 10;
+
+    private static final int STEPS_PER_ROW = 12;
+
+    private PackedRows() {}
+
+    /** Packs {@code columns} of {@code rows}, and closes them. */
+    public static List<Update> packRows(UpdateCursor rows, ReadSpec.Columns columns) {
+        Multiset<Row> projected = new Multiset<>();
+        long rowCount = 0;
+        try (rows) {
+            for (List<Update> batch = rows.next(); batch != null; batch = rows.next()) {
+                rowCount += batch.size();
+                if (rowCount > MAX_ROW_COUNT || !tryAdd(projected, batch, columns)) {
+                    return List.of();
+                }
+            }
+        }
+        return encodeRows(projected);
+    }
+
+    /** Returns {@code packed} after {@code changes}, which have whole rows. */
+    public static List<Update> applyChanges(List<Update> packed, List<Update> changes, ReadSpec.Columns columns) {
+        if (packed.isEmpty()) {
+            return packed;
+        }
+        Multiset<Row> projected = new Multiset<>();
+        unpackRows(packed).forEach(update -> projected.add(update.row(), update.diff()));
+        return tryAdd(projected, changes, columns) ? encodeRows(projected) : List.of();
+    }
+
+    /** Returns the distinct rows in {@code packed}, which must not be empty, with their counts. */
+    public static List<Update> unpackRows(List<Update> packed) {
+        ByteReader reader = new ByteReader(
+                ((Bytes) Objects.requireNonNull(packed.getFirst().row().get(0))).getArray());
+        int rowCount = reader.readCount();
+        WorkBudget.chargeActive((long) STEPS_PER_ROW * rowCount);
+        List<Update> rows = new ArrayList<>(rowCount);
+        for (int index = 0; index < rowCount; index++) {
+            rows.add(new Update(Row.wrapEncoded(reader.readBytes()), reader.readSigned()));
+        }
+        return rows;
+    }
+
+    private static boolean tryAdd(Multiset<Row> projected, List<Update> updates, ReadSpec.Columns columns) {
+        for (Update update : updates) {
+            Row row = columns.projectRow(update.row());
+            if (row.getEncoded().length > MAX_BYTES) {
+                return false;
+            }
+            projected.add(row, update.diff());
+        }
+        return true;
+    }
+
+    private static List<Update> encodeRows(Multiset<Row> rows) {
+        ByteWriter writer = new ByteWriter(64);
+        writer.writeUnsigned(rows.getDistinctCount());
+        rows.forEach((row, count) -> {
+            if (writer.getLength() <= MAX_BYTES) {
+                writer.writeBytes(row.getEncoded());
+                writer.writeSigned(count);
+            }
+        });
+        return writer.getLength() > MAX_BYTES || rows.getDistinctCount() > MAX_ROW_COUNT
+                ? List.of()
+                : List.of(new Update(Row.of(Bytes.wrap(writer.toByteArray())), 1));
+    }
+}
