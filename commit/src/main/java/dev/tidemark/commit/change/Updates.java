@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import com.google.common.base.Verify;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Multiset;
@@ -8,6 +9,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
@@ -39,6 +41,21 @@ public final class Updates {
         Accumulator accumulator = new Accumulator(accumulate);
         updates.forEach(update -> accumulator.add(update.row(), update.diff()));
         return accumulator.drain();
+    }
+
+    /** Returns {@code rows}, the result of {@code spec}, after {@code changes}, to which {@link #accumulate} was applied. */
+    public static List<Update> applyChanges(ReadSpec spec, List<Update> rows, List<Update> changes) {
+        if (spec.reduction() instanceof ReadSpec.Packed(ReadSpec.Columns columns)) {
+            return PackedRows.applyChanges(rows, changes, columns);
+        }
+        List<Update> all = new ArrayList<>(rows);
+        all.addAll(changes);
+        if (spec.reduction() instanceof ReadSpec.Accumulate accumulate) {
+            return sumAdditiveRows(all, accumulate.accumulation().keys().size());
+        }
+        List<Update> result = consolidate(all);
+        result.forEach(update -> Verify.verify(update.diff() == 1, "row has multiplicity %s", update.diff()));
+        return result;
     }
 
     /** Adds the sides of {@code change} that {@code selector} accepts to {@code updates}, as a retraction and an insertion. */

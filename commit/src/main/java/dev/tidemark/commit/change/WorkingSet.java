@@ -1,13 +1,11 @@
 package dev.tidemark.commit.change;
 
-import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
-import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -225,24 +223,11 @@ public final class WorkingSet {
                 changes.add(update);
             });
             if (!changes.isEmpty()) {
-                splitByKey(changes).forEach((key, keyChanges) -> rowsByKey.merge(key, keyChanges, this::mergeChanges));
+                splitByKey(changes)
+                        .forEach((key, keyChanges) -> rowsByKey.merge(
+                                key, keyChanges, (rows, added) -> Updates.applyChanges(shape, rows, added)));
             }
             return changes.size();
-        }
-
-        private List<Update> mergeChanges(List<Update> rows, List<Update> changes) {
-            if (shape.reduction() instanceof ReadSpec.Packed(ReadSpec.Columns columns)) {
-                return PackedRows.applyChanges(rows, changes, columns);
-            }
-            List<Update> all = new ArrayList<>(rows);
-            all.addAll(changes);
-            if (shape.reduction() instanceof ReadSpec.Accumulate accumulate) {
-                return Updates.sumAdditiveRows(
-                        all, accumulate.accumulation().keys().size());
-            }
-            List<Update> result = Updates.consolidate(all);
-            result.forEach(update -> Verify.verify(update.diff() == 1, "row has multiplicity %s", update.diff()));
-            return result;
         }
     }
 }

@@ -79,6 +79,23 @@ final class ChangeWindow {
 
     /** Returns the updates in {@code (afterTimestamp, timestamp]}, which the window must cover, that satisfy {@code condition}. */
     List<Update> selectUpdates(KeyCondition.Equal condition, long afterTimestamp, long timestamp) {
+        List<Update> updates = new ArrayList<>();
+        Iterator<Change> newest = changes.descendingIterator();
+        // A range with fewer changes than the condition has keys is cheaper to scan.
+        for (int remaining = condition.keys().size(); remaining > 0; remaining--) {
+            Change change = newest.hasNext() ? newest.next() : null;
+            if (change == null || change.timestamp() <= afterTimestamp) {
+                updates.removeIf(update -> !condition.matches(update.row()));
+                return updates;
+            }
+            if (change.timestamp() <= timestamp) {
+                updates.add(change.update());
+            }
+        }
+        return lookUpUpdates(condition, afterTimestamp, timestamp);
+    }
+
+    private List<Update> lookUpUpdates(KeyCondition.Equal condition, long afterTimestamp, long timestamp) {
         Map<Bytes, ArrayDeque<Change>> index =
                 indexes.computeIfAbsent(condition.columns(), columns -> addToIndex(new HashMap<>(), columns, changes));
         List<Update> updates = new ArrayList<>();

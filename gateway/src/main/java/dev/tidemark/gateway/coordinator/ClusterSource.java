@@ -12,6 +12,7 @@ import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.PackedRows;
+import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -49,6 +50,7 @@ public final class ClusterSource implements DataSource {
     private final Transport transport;
     private final WorkerCall.Context context;
     private final RecentChanges recentChanges;
+    private final ResultCache results;
     private final Supplier<Catalog> catalog;
     private final AtomicLong scannedRowCount = new AtomicLong();
     private final AtomicLong changeCount = new AtomicLong();
@@ -58,7 +60,12 @@ public final class ClusterSource implements DataSource {
     record Delegation(RowLocalWrite write, Consumer<EncodedChanges> listener) {}
 
     ClusterSource(
-            Transport transport, WorkerCall.Context context, RecentChanges recentChanges, Supplier<Catalog> catalog) {
+            Transport transport,
+            WorkerCall.Context context,
+            RecentChanges recentChanges,
+            ResultCache results,
+            Supplier<Catalog> catalog) {
+        this.results = results;
         this.recentChanges = recentChanges;
         this.transport = transport;
         this.context = context;
@@ -67,12 +74,12 @@ public final class ClusterSource implements DataSource {
 
     /** Returns a source whose rows have the columns of {@code fixedCatalog}, whatever DDL follows. */
     public ClusterSource withCatalog(Catalog fixedCatalog) {
-        return new ClusterSource(transport, context, recentChanges, () -> fixedCatalog);
+        return new ClusterSource(transport, context, recentChanges, results, () -> fixedCatalog);
     }
 
     /** Returns a source whose pages count in {@code memory} until they have been consumed. */
     public ClusterSource withMemory(MemoryContext memory) {
-        return new ClusterSource(transport, context.withMemory(memory), recentChanges, catalog);
+        return new ClusterSource(transport, context.withMemory(memory), recentChanges, results, catalog);
     }
 
     /** Changes with the timestamps of their transactions, in no order. */
@@ -103,18 +110,33 @@ public final class ClusterSource implements DataSource {
 
     @Override
     public List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
-        Supplier<List<Update>> reader = () -> PackedRows.packRows(read(spec, timestamp), columns);
+        List<Update> packed = new ArrayList<>(1);
+        readCached(
+                        spec.withReduction(new ReadSpec.Packed(columns)),
+                        timestamp,
+                        () -> UpdateCursor.of(PackedRows.packRows(read(spec, timestamp), columns)))
+                .drain(packed::add);
+        return packed;
+    }
+
+    @Override
+    public UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
+        return readCached(spec, timestamp, () -> shortcut.opener().apply(this));
+    }
+
+    private UpdateCursor readCached(ReadSpec spec, long timestamp, Supplier<UpdateCursor> opener) {
         return findSharedCondition(spec) == null
-                ? reader.get()
-                : recentChanges.readPacked(
-                        spec, columns, timestamp, (after, last) -> findRecentChanges(spec, after, last), reader);
+                ? opener.get()
+                : results.readResult(spec, timestamp, (after, last) -> findRecentChanges(spec, after, last), opener);
     }
 
     /** Returns the condition of {@code spec} if {@link RecentChanges} can serve it. A reader of one replica bypasses that. */
     private KeyCondition.@Nullable Equal findSharedCondition(ReadSpec spec) {
         return spec.condition() instanceof KeyCondition.Equal equal
                         && context.replicaIndex() == null
-                        && (spec.reduction() == null || spec.reduction() instanceof ReadSpec.Accumulate)
+                        && (spec.reduction() == null
+                                || spec.reduction() instanceof ReadSpec.Accumulate
+                                || spec.reduction() instanceof ReadSpec.Packed)
                 ? equal
                 : null;
     }

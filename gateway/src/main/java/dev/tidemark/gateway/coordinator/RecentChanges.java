@@ -1,14 +1,10 @@
 package dev.tidemark.gateway.coordinator;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
-import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +13,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class RecentChanges {
     private static final int MAX_TABLE_COUNT = 16;
 
-    /** One table's window, and all packed results together, may take the gateway's memory divided by this. */
+    /** One table's window may take the gateway's memory divided by this. */
     private static final int MEMORY_DIVISOR = 32;
 
     /** A window starts with the second of two reads that are at most this far apart. */
@@ -45,23 +40,12 @@ final class RecentChanges {
     /** After a range had too many changes to hold, readers do without a window for this long. */
     private static final long OVERFLOW_PAUSE_MICROS = 2_000_000;
 
-    /** A cached result that is still valid gets a newer timestamp this often, so that it stays inside the window. */
-    private static final long PACKED_RENEWAL_MICROS = 200_000;
-
     /** A reader waits for the running extension and for the next one, unless the window is replaced meanwhile. */
     private static final int MAX_WAIT_COUNT = 2;
-
-    private static final int PACKED_ENTRY_BYTES = 512;
-    private static final int PACKED_KEY_BYTES = 64;
 
     private final Map<Integer, SharedWindow> windows = new ConcurrentHashMap<>();
     private final MemoryContext memory;
     private final long maxWindowBytes;
-    private final Cache<PackedKey, PackedResult> packedResults;
-
-    private record PackedKey(ReadSpec spec, ReadSpec.Columns columns) {}
-
-    private record PackedResult(long timestamp, List<Update> rows) {}
 
     /** Reads the changes of a whole table with their timestamps. */
     @FunctionalInterface
@@ -69,51 +53,9 @@ final class RecentChanges {
         ClusterSource.HistoryCursor readHistory(long afterTimestamp, long timestamp);
     }
 
-    /** Returns the changes of one selection if a window has them, and otherwise null. */
-    @FunctionalInterface
-    interface ChangeReader {
-        @Nullable
-        List<Update> findChanges(long afterTimestamp, long timestamp);
-    }
-
     RecentChanges(MemoryPool pool) {
         this.memory = pool.openContext(Cancellation::new, 0);
         this.maxWindowBytes = pool.getCapacityBytes() / MEMORY_DIVISOR;
-        this.packedResults = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(maxWindowBytes)
-                .<PackedKey, PackedResult>weigher((key, result) -> PACKED_ENTRY_BYTES
-                        + PACKED_KEY_BYTES
-                                * ((KeyCondition.Equal) key.spec().condition())
-                                        .keys()
-                                        .size()
-                        + (int) UpdateBatch.estimateHeapBytes(result.rows()))
-                .build();
-    }
-
-    /**
-     * Returns the packed {@code columns} of {@code spec}, an equality read, at {@code timestamp}.
-     *
-     * @param reader reads the result from the workers
-     */
-    List<Update> readPacked(
-            ReadSpec spec,
-            ReadSpec.Columns columns,
-            long timestamp,
-            ChangeReader changeReader,
-            Supplier<List<Update>> reader) {
-        PackedKey key = new PackedKey(spec, columns);
-        PackedResult cached = packedResults.getIfPresent(key);
-        List<Update> changes = cached == null
-                ? null
-                : changeReader.findChanges(
-                        Math.min(cached.timestamp(), timestamp), Math.max(cached.timestamp(), timestamp));
-        boolean isUnchanged = changes != null && changes.isEmpty();
-        List<Update> rows = cached != null && isUnchanged ? cached.rows() : reader.get();
-        if (cached == null || timestamp - cached.timestamp() > (isUnchanged ? PACKED_RENEWAL_MICROS : 0)) {
-            packedResults.put(key, new PackedResult(timestamp, rows));
-        }
-        return rows;
     }
 
     /** Returns the updates of {@code table} in {@code (afterTimestamp, timestamp]} that satisfy {@code condition}, or null if the caller must read them. */

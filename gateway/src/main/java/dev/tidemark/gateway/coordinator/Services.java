@@ -33,6 +33,7 @@ record Services(
         SentPlans sentPlans,
         RecentChanges recentChanges,
         CheapPlans cheapPlans,
+        ResultCache results,
         Set<HistoryHold> holds,
         Cancellation shutdown) {
     static Services create(
@@ -59,6 +60,7 @@ record Services(
                 new SentPlans(),
                 new RecentChanges(resources.memory()),
                 new CheapPlans(),
+                new ResultCache(resources.memory()),
                 ConcurrentHashMap.newKeySet(),
                 new Cancellation());
     }
@@ -79,6 +81,7 @@ record Services(
                 new WorkerCall.Context(
                         platform, () -> views.getView().topology(), chooser, cancellation, replicaIndex, memory),
                 recentChanges,
+                results,
                 catalog);
     }
 }
