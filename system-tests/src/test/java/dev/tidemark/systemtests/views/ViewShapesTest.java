@@ -8,7 +8,6 @@ import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -16,9 +15,6 @@ import org.junit.jupiter.api.Test;
 /** Views of many shapes and types equal their queries through writes, ADD COLUMN, and the loss of their history. */
 class ViewShapesTest {
     private static final int GATEWAY_ID = 2;
-
-    /** Longer than the history retention plus the time for which a dead gateway's holds count. */
-    private static final Duration GATEWAY_DOWNTIME = Duration.ofSeconds(15);
 
     private static final List<String> QUERIES = List.of(
             "SELECT g, array_agg(n ORDER BY id DESC) a, string_agg(s, ',' ORDER BY f) b FROM t GROUP BY g",
@@ -69,12 +65,14 @@ class ViewShapesTest {
                 executeAll(connection, "ROLLBACK");
             }
             cluster.killNodes(GATEWAY_ID);
-            Thread.sleep(GATEWAY_DOWNTIME);
+            cluster.discardHistory();
             cluster.startStoppedNodes();
             try (Connection connection = cluster.connect()) {
                 changeRowsAndCheck(connection, 5);
-                TestCluster.waitUntil(
-                        "views are rebuilt", () -> ViewMetrics.sumCounter(cluster, "tidemark_view_builds_total") > 0);
+                TestCluster.waitUntil("every hidden table is rebuilt", () -> {
+                    double copyCount = ViewMetrics.sumCounter(cluster, "tidemark_view_maintained_copies");
+                    return copyCount > 0 && ViewMetrics.sumCounter(cluster, "tidemark_view_builds_total") >= copyCount;
+                });
                 for (int round = 6; round < 9; round++) {
                     changeRowsAndCheck(connection, round);
                 }
