@@ -106,3 +106,15 @@ refusals that seemed most likely to stop an application were fixed; the others s
 
 What went wrong: only the first table of a `TRUNCATE a, b` was buffered inside `BEGIN`, because blind writes had always had one
 part. The scripted comparison missed it, since its join hid the second table's rows. Running the real `pgbench -i` twice found it.
+
+## sqllogictest
+
+`bin/test -pl system-tests -am -Dtest=SqlLogicTest -Dsqllogictest.files=REGEX` runs these files.
+The corpus records what SQLite does. A record that differs is wrong unless PostgreSQL gives the same answer as Tidemark.
+
+| sqllogictest files | Passed | Same as PostgreSQL | Unsupported | Wrong |
+|---|---|---|---|---|
+| `index/delete/.*` (14 files) | 160,942 | 0 | 0 | 0 |
+| `evidence/slt_lang_update` | 24 | 3 | 0 | 0 |
+| The other 11 files of `evidence` | 245 | 18 | 34 | 0 |
+| `select[1-5]` | 10,706 | 0 | 0 | 0 |

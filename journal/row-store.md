@@ -158,7 +158,7 @@ On this machine a page fault reads up to 8 MB around the page. After a cold star
 206 KB each from the disk until all was cached; with more data than memory, that would evict the working set. Large runs are now
 mapped twice, once with `MADV_RANDOM`, and a cursor changes to the other mapping after 32 ascending blocks. The same reads fetch
 4.4 KB each. The cost is a slower start when the data does fit: the Zipf reads that followed ran at 1,516/s instead of 4,627/s
-(one run each). [The manual](../docs/storage.md) has the figures for a table of twice the machine's memory; the earlier mapping
+(one run each). [Below](#a-table-of-twice-the-memory) are the figures for a table of twice the machine's memory; the earlier mapping
 was not run there.
 
 A fault also stalls every connection of the event loop that takes it. `mincore` before each block would cost a system call per
@@ -178,3 +178,45 @@ large merge waited in its queue.
 rounds exceeded that and failed the test: a checkpoint reported its result before it closed its pin, which it now does first. By
 reading, two things are bounded only by time: an index build keeps its replica's garbage until it ends, and a live replica that
 writes no checkpoint keeps the log.
+
+## Figures before release 0.3.0
+
+One copy of the `freight` data at scale 0.1, 7 million rows with indexes and views, takes 0.6 GB.
+
+### CPU time
+
+One replica of 840,000 rows with two indexes and an aggregate. The figures are CPU time of the whole process, as the range of
+three runs, with JDK 25 on a virtual machine with 32 AMD EPYC cores that other work kept fully loaded. That inflates the cost
+of cache misses, and the variation.
+
+```sh
+bin/maven -q -pl worker -am -DskipTests package dependency:copy-dependencies -DoutputDirectory=/tmp/benchmark-lib
+java -Xms2g -Xmx2g -XX:+UseSerialGC -XX:+UseCompactObjectHeaders -XX:+AlwaysPreTouch --enable-native-access=ALL-UNNAMED \
+  -cp 'worker/target/classes:worker/target/test-classes:/tmp/benchmark-lib/*' dev.tidemark.worker.read.ReplicaBenchmark
+```
+
+| Operation | µs per row or request |
+|---|---|
+| Staged load; its merge | 0.75 to 2.5; 0.39 to 0.76 |
+| Table scan; index range scan | 0.05 to 0.11; 0.12 to 0.19 |
+| Read by primary key; by index | 1.3 to 2.4; 2.6 to 4.8 |
+| Staged deletion of half of the rows; its merge | 0.62 to 0.83; 0.74 to 1.0 |
+| Single-row transaction; its flush and merges | 2.9 to 5.7; 1.4 to 2.0 |
+
+### A table of twice the memory
+
+One node with all roles and `--memory-mb 1600`, on a virtual machine with one core and 4 GiB, of which about 2.2 GiB were page
+cache. The table took 8.4 GiB, and `pgbench -M prepared -c 8 -T 20` ran on the same core. The figures are ranges of three
+rounds after one load. Every row that was read was checked, and so was the sum of the versions afterwards, by a scan of 30 s.
+
+```sql
+CREATE TABLE wide (id bigint PRIMARY KEY, version bigint NOT NULL, payload text NOT NULL);
+-- The measurement loaded ids 1 to 9 million like this, in statements of 100,000 rows.
+INSERT INTO wide SELECT i, 0, repeat(md5(i::text), 30) FROM generate_series(1, 1000) i;
+```
+
+| Request by primary key | Per second | p50, ms | p99, ms | Disk reads per request, KB |
+|---|---|---|---|---|
+| SELECT, uniform | 2,744 to 6,533 | 1.0 to 1.8 | 4.3 to 19 | 4.6 to 6.0 |
+| SELECT, Zipf 1.01 | 7,890 to 8,618 | 0.77 to 0.82 | 3.2 to 3.7 | 1.8 to 1.9 |
+| UPDATE, uniform | 2,008 to 2,075 | 3.1 to 3.2 | 15 to 16 | 6.1 to 6.9 |

@@ -5,7 +5,7 @@
 At full scale the sequencer thread saturated at 48,000 corrections/s and half the ingest (`full-scale.md`). The design asks for
 twice the full target from one thread, or else for stripes: payloads in parallel logs and a tail sharded by key.
 
-`SequencerBenchmark` (method in `docs/sequencer.md`) put the need at 1.68 cores. The thread received decoded object graphs from
+`SequencerBenchmark` ([method](#capacity-before-release-030)) put the need at 1.68 cores. The thread received decoded object graphs from
 other cores, encoded every change twice (for the tail and for the log), read the tail twice per conflict, evaluated a whole pipeline
 again for one changed row, and built one outcome row per transaction.
 
@@ -102,3 +102,36 @@ first. One that reads only by key or index does not.
 
 Inside BEGIN the outcome is read only after a 23505, so other transactions pay nothing. From then on the transaction evaluates no write. Its commit returns the recorded outcome, or the
 original 23505 if the id has changed, because the input of its COPY statements is gone.
+
+## Capacity before release 0.3.0
+
+`SequencerBenchmark` records one second of requests from the real coordinator, each evaluated 15 ms before it is ordered.
+It replays them ten times against a new sequencer with 48 partitions, while another thread decodes them. The figure is the
+CPU time of the ordering thread per second of load. It excludes the log, the network and the thread's wake-ups.
+
+**Twice the full target** is 120,000 Zipf corrections, 2,000 pipelines, and 800,000 events with their upserts, holds and
+expiry per second. That is 147,000 transactions, of which 34,000 are folded, and 196 MB of requests.
+
+| Load per second | Cores | Per commit request |
+|---|---|---|
+| Twice the full target | 0.64 (0.63 to 0.89) | |
+| 100,000 UPDATEs of one row, all folded | 0.24 (0.23 to 0.39) | 2.4 µs |
+| 15,000 atomic batches of 35 UPDATEs on uniform keys | 0.18 (0.18 to 0.21) | 12 µs |
+| 10,000 default-mode pipelines of 50 UPDATEs on uniform keys | 0.22 (0.19 to 0.27) | 22 µs |
+
+A figure is the median of three runs, followed by their range; a run is the median of its last seven replays. The last three
+rows replay half a second, and ran side by side. The machine had 32 AMD EPYC vCPUs and no other work, but a shared host
+(commit 07553f0, JDK 25).
+
+The thread is bound by cache misses, so **it needs a core of its own**: on the same kind of machine at a load average above 130, twice
+the full target took 0.9 to 1.6 cores. **In a cluster on a slow network it did not have that reserve.** With network interrupts on its
+core and snapshots 80 ms old, it was 64 to 79% busy at 60,000 corrections/s and two thirds of the target's ingest.
+
+```sh
+bin/maven -q -pl gateway -am -DskipTests package dependency:copy-dependencies -DoutputDirectory=/tmp/benchmark-lib
+benchmark() { java -Xms4g -Xmx4g -XX:+UseZGC -XX:+UseCompactObjectHeaders -XX:+AlwaysPreTouch \
+  -cp 'gateway/target/classes:gateway/target/test-classes:/tmp/benchmark-lib/*' \
+  dev.tidemark.gateway.coordinator.SequencerBenchmark "$@"; }
+benchmark 1000 10            # milliseconds of load, and replays
+benchmark 500 10 HOT_ROW     # or UNIFORM_ATOMIC, UNIFORM_SPLIT
+```

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Measures the CPU time of the thread that orders requests. Another thread decodes the recorded requests, as the network does, so
- * they are not in the ordering thread's cache. {@code docs/sequencer.md} has the command line.
+ * they are not in the ordering thread's cache. {@code journal/sequencer-throughput.md} has the command line.
  *
  * <p>Arguments: the simulated milliseconds, the number of replays, and optionally the {@link FreightMix.Kind}s to run instead of
  * the freight mix.

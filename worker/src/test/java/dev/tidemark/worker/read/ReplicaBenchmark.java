@@ -30,7 +30,8 @@ import java.util.stream.LongStream;
 
 /**
  * Measures one replica with two indexes and an accumulation through loads, reads, updates and repeated sweeps, and checks the
- * answers. It prints process CPU time per row or request in nanoseconds, and stored bytes per row. See docs/storage.md.
+ * answers. It prints process CPU time per row or request in nanoseconds, and stored bytes per row.
+ * See journal/row-store.md.
  */
 public final class ReplicaBenchmark {
     /** One partition of 12 in a table of 10 million rows. */
