@@ -56,32 +56,27 @@ class DataflowPropertyTest {
 
     @Test
     void advancingEqualsRecomputation() {
-        checkSeeds(generator -> generator.generatePlan(3), scenario -> {
-            FakeDatabase database = scenario.database;
-            try (Dataflow live = scenario.compiled.start(database, DataflowPlan.Mode.LIVE)) {
-                Map<Row, Long> rows = addUpdates(new HashMap<>(), live.hydrate(database.getTimestamp()));
-                for (int step = 0; step < STEP_COUNT; step++) {
-                    Result result = new Result(rows, addErrors(Map.of(), live));
-                    assertThat(result).isEqualTo(scenario.evaluateOnce());
-                    assertMatchesDefinition(result, scenario);
-                    scenario.commitTwoTransactions();
-                    addUpdates(rows, live.advance(database.getTimestamp()));
-                }
+        checkSeeds(generator -> generator.generatePlan(3), DataflowPropertyTest::assertAdvancingEqualsRecomputation);
+    }
+
+    private static void assertAdvancingEqualsRecomputation(Scenario scenario) {
+        FakeDatabase database = scenario.database;
+        try (Dataflow live = scenario.compiled.start(database, DataflowPlan.Mode.LIVE)) {
+            Map<Row, Long> rows = addUpdates(new HashMap<>(), live.hydrate(database.getTimestamp()));
+            for (int step = 0; step < STEP_COUNT; step++) {
+                Result result = new Result(rows, addErrors(Map.of(), live));
+                assertThat(result).isEqualTo(scenario.evaluateOnce());
+                assertMatchesDefinition(result, scenario);
+                scenario.commitTwoTransactions();
+                addUpdates(rows, live.advance(database.getTimestamp()));
             }
-        });
+        }
     }
 
     /** Queries of these shapes use helper threads, or let the replicas rank computed columns. */
     @Test
     void parallelQueriesEqualTheirLiveEvaluation() {
-        checkSeeds(PlanGenerator::generateParallelPlan, scenario -> {
-            try (Dataflow live = scenario.compiled.start(scenario.database, DataflowPlan.Mode.LIVE)) {
-                Map<Row, Long> rows = addUpdates(new HashMap<>(), live.hydrate(scenario.database.getTimestamp()));
-                Result result = scenario.evaluateOnce();
-                assertThat(result).isEqualTo(new Result(rows, addErrors(Map.of(), live)));
-                assertMatchesDefinition(result, scenario);
-            }
-        });
+        checkSeeds(PlanGenerator::generateParallelPlan, DataflowPropertyTest::assertAdvancingEqualsRecomputation);
     }
 
     @Test

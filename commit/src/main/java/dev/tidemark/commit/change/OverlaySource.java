@@ -105,6 +105,12 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
         return table;
     }
 
+    /** An overlay does not change while a statement reads it. */
+    @Override
+    public boolean isThreadSafe() {
+        return committed.isThreadSafe();
+    }
+
     private static ReadSpec extendLimit(ReadSpec spec, int rowCount) {
         return spec.reduction() instanceof ReadSpec.TopRows top
                 ? new ReadSpec(

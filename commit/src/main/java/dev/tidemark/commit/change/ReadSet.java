@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The reads that a transaction depends on, without their rows. Equality reads that differ only in their keys are merged,
- * and past a limit they widen to the range of those keys, so the size is bounded. Not thread-safe.
+ * and past a limit they widen to the range of those keys, so the size is bounded. Any thread may use it, because a parallel join reads on several.
  */
 public final class ReadSet {
     private static final int MAX_KEY_COUNT = 16_384;
@@ -30,7 +30,7 @@ public final class ReadSet {
     private final Set<ReadSpec> otherSpecs = new LinkedHashSet<>();
     private final Map<ReadSpec, KeySet> keySets = new LinkedHashMap<>();
 
-    public void add(ReadSpec spec) {
+    public synchronized void add(ReadSpec spec) {
         ReadSpec selection = new ReadSpec(spec.tableId(), spec.condition(), spec.filter(), null);
         if (spec.condition() instanceof KeyCondition.Equal equal) {
             KeySet keySet = keySets.computeIfAbsent(WorkingSet.removeKeys(selection), _ -> new KeySet(equal.columns()));
@@ -41,12 +41,12 @@ public final class ReadSet {
     }
 
     /** Adds the row of {@code table} with {@code primaryKey}, whether it is present or absent. */
-    public void addKey(TableDefinition table, Bytes primaryKey) {
+    public synchronized void addKey(TableDefinition table, Bytes primaryKey) {
         getPrimaryKeys(table).add(primaryKey);
     }
 
     /** Adds the rows of {@code table} whose primary keys are within {@code bounds}. */
-    public void addKeyRange(TableDefinition table, KeyBounds bounds) {
+    public synchronized void addKeyRange(TableDefinition table, KeyBounds bounds) {
         KeySet keySet = getPrimaryKeys(table);
         keySet.keys = null;
         keySet.add(bounds.minKey());
@@ -54,17 +54,17 @@ public final class ReadSet {
     }
 
     /** Adds every read of {@code other}. A set of keys that either side has widened takes constant time. */
-    public void addAll(ReadSet other) {
+    public synchronized void addAll(ReadSet other) {
         otherSpecs.addAll(other.otherSpecs);
         other.keySets.forEach((shape, keySet) ->
                 keySets.computeIfAbsent(shape, _ -> new KeySet(keySet.columns)).addAll(keySet));
     }
 
-    public boolean isEmpty() {
+    public synchronized boolean isEmpty() {
         return otherSpecs.isEmpty() && keySets.isEmpty();
     }
 
-    public List<ReadSpec> toSpecs() {
+    public synchronized List<ReadSpec> toSpecs() {
         if (isEmpty()) {
             return List.of();
         }

@@ -30,6 +30,11 @@ public record ValidatedSource(DataSource source, Catalog catalog, ReadSet reads)
         return source.servesCommittedHistory();
     }
 
+    @Override
+    public boolean isThreadSafe() {
+        return source.isThreadSafe();
+    }
+
     private void recordRead(ReadSpec spec) {
         if (catalog.getTable(spec.tableId()).kind() == TableKind.BASE) {
             reads.add(spec);

@@ -217,6 +217,11 @@ class LiveTransactionPropertyTest {
         }
 
         @Override
+        public boolean isThreadSafe() {
+            return !isSequencer;
+        }
+
+        @Override
         public DataSource getSource() {
             return this;
         }

@@ -210,7 +210,10 @@ public final class NodeCompiler {
                     && input.source() instanceof Plan.Join
                     && analysis.isDrivenByScan(input.source());
             return new ReduceNode(
-                    isParallel ? ParallelJoinNode.create(additiveRows, layout) : additiveRows,
+                    isParallel
+                            ? ParallelJoinNode.create(
+                                    additiveRows, layout, analysis.isResumableJoinOfTables(input.source()))
+                            : additiveRows,
                     layout,
                     layout.keys().size(),
                     true);

@@ -8,6 +8,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Expression;
@@ -25,22 +26,26 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the additive rows of a large indexed join on several threads, if the dataflow is a query.
+ * Computes the additive rows of a large indexed join on several threads.
  *
  * <p>The statement's thread starts alone. Once the scan that drives the joins proves large, helper threads each run a copy
  * of {@code input} on the batches that they take from that scan, and accumulate their output. The result is the same,
  * because {@code input} is linear in the scan.
  *
+ * <p>A dataflow that advances, such as that of a write, first tries an ordinary load, which lets the sequencer fold a small one. If that
+ * yields many rows, it starts again as a query does, and from then on advances by index look-ups, because no thread keeps its state.
+ *
  * @param input its first read must be the driving scan, and its output must be additive rows with a count of 1
  * @param accumulation sums the rows of {@code input} that have equal keys
+ * @param isResumable whether {@code input} can advance without state
  */
-record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
+record ParallelJoinNode(Node input, Accumulation accumulation, boolean isResumable) implements Node {
     private static final int MAX_HELPER_COUNT = 5;
 
     private static final long POLL_INTERVAL_MILLIS = 50;
 
     /** {@code input} yields the keys of {@code layout}, the count 1 and its sums. */
-    static ParallelJoinNode create(Node input, AggregateLayout layout) {
+    static ParallelJoinNode create(Node input, AggregateLayout layout, boolean isResumable) {
         int keyWidth = layout.keys().size();
         List<Expression> columns = LinearPlan.createColumns(Stream.of(
                         layout.keys().stream().map(Expression::type),
@@ -54,18 +59,22 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
                         null,
                         columns.subList(0, keyWidth),
                         columns.subList(keyWidth + 1, columns.size()),
-                        layout.countExtremeOnlyKeys()));
+                        layout.countExtremeOnlyKeys()),
+                isResumable);
     }
 
     @Override
     public Operator start(Execution execution) {
+        if (execution.isLive() && isResumable) {
+            return new LiveOperator(execution);
+        }
         if (!execution.readsCommittedSnapshot() || !execution.getSource().isThreadSafe()) {
             return input.start(execution);
         }
         return new Operator() {
             @Override
             public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
-                return new ParallelLoad(execution, timestamp);
+                return new ParallelLoad(execution, accumulation, timestamp);
             }
 
             @Override
@@ -80,6 +89,52 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
         input.collectInitialReads(context, reads);
     }
 
+    private final class LiveOperator implements Operator {
+        private final Execution execution;
+        private Operator operator;
+        private final Execution firstAttempt;
+
+        LiveOperator(Execution execution) {
+            this.execution = execution;
+            firstAttempt = execution.createChild(true);
+            operator = input.start(firstAttempt);
+        }
+
+        @Override
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
+            UpdateCursor rows = operator.loadRows(keys, timestamp);
+            DataSource sharedSource = execution.getSource().openViewSource(timestamp);
+            if (sharedSource == null || !sharedSource.isThreadSafe()) {
+                return rows;
+            }
+            return Cursors.defer(
+                    rows,
+                    () -> execution.tryCollect(rows, getSerialRowCount(execution)) instanceof List<Update> fewRows
+                            ? UpdateCursor.of(fewRows)
+                            : restartInParallel(sharedSource, timestamp));
+        }
+
+        @Override
+        public UpdateCursor advance(long afterTimestamp, long timestamp) {
+            return operator.advance(afterTimestamp, timestamp);
+        }
+
+        private UpdateCursor restartInParallel(DataSource sharedSource, long timestamp) {
+            firstAttempt.close();
+            operator = input.start(execution);
+            operator.resume();
+            Execution load = execution.createChild(false, sharedSource);
+            // Any value may become an extreme when others are retracted.
+            Accumulation retractable = new Accumulation(null, accumulation.keys(), accumulation.sums());
+            return Cursors.withCloseAction(new ParallelLoad(load, retractable, timestamp), load::close);
+        }
+    }
+
+    /** Returns the number of rows up to which helpers are not worth starting. */
+    private static int getSerialRowCount(Execution execution) {
+        return execution.getLimits().maxJoinKeyCount() / 4;
+    }
+
     /** What a helper sends to the statement's thread. Its last message is {@link Finished} or {@link Failed}. */
     private sealed interface Message {}
 
@@ -91,6 +146,7 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
 
     private final class ParallelLoad implements UpdateCursor {
         private final Execution execution;
+        private final Accumulation partialSums;
         private final long timestamp;
         private final SharedScanSource.SharedScan scan = new SharedScanSource.SharedScan();
         private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>(MAX_HELPER_COUNT);
@@ -99,7 +155,8 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
         private int runningHelperCount;
         private volatile boolean closed;
 
-        ParallelLoad(Execution execution, long timestamp) {
+        ParallelLoad(Execution execution, Accumulation partialSums, long timestamp) {
+            this.partialSums = partialSums;
             this.execution = execution;
             this.timestamp = timestamp;
             ownRows = execution.createChild(false, createSource()).evaluateOnce(input, null, timestamp);
@@ -140,7 +197,7 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
 
         private List<Update> readOwnBatch() {
             while (runningHelperCount < MAX_HELPER_COUNT
-                    && scan.continuesAfter(execution.getLimits().maxJoinKeyCount() / 4)
+                    && scan.continuesAfter(getSerialRowCount(execution))
                     && tryStartHelper()) {
                 runningHelperCount++;
             }
@@ -170,7 +227,7 @@ record ParallelJoinNode(Node input, Accumulation accumulation) implements Node {
         }
 
         private void accumulateRows(UpdateCursor rows) {
-            Accumulator accumulator = new Accumulator(accumulation);
+            Accumulator accumulator = new Accumulator(partialSums);
             int width = accumulation.keys().size() + 1 + accumulation.sums().size();
             for (List<Update> batch; !closed && (batch = rows.next()) != null; ) {
                 List<Update> output = new ArrayList<>();

@@ -70,6 +70,11 @@ public final class PlanAnalysis {
                 };
     }
 
+    /** Returns whether {@code plan} is stateless, and reads no view, whose changes may cost more than those of a table. */
+    boolean isResumableJoinOfTables(Plan plan) {
+        return isStateless(plan) && !Plans.containsNode(plan, Plan.ViewScan.class::isInstance);
+    }
+
     /** Returns whether a resumed dataflow advances about as cheaply as a hydrated one. */
     public boolean isStateless(Plan plan) {
         return isStreaming(plan) && isResumable(plan);

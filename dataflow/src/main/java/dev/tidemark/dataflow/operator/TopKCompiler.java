@@ -29,13 +29,15 @@ final class TopKCompiler {
 
     /** {@code wholeInput} compiles the input for the case that all of it is needed. */
     Node compile(List<Integer> keyColumns, Supplier<Node> wholeInput) {
-        if (topK.input() instanceof Plan.Scan scan && !compiler.isPrimaryKeyScan(scan)) {
+        if (topK.input() instanceof Plan.Scan scan) {
             TableDefinition table = catalog.getTable(scan.tableId());
             List<SortKey> order = createScanOrder(table);
-            return createNode(
-                    compiler.compileScan(scan, keyColumns, access -> compileScanReader(access, order)),
-                    order,
-                    order.size());
+            return compiler.isPrimaryKeyScan(scan)
+                    ? createNode(wholeInput.get(), order, 0)
+                    : createNode(
+                            compiler.compileScan(scan, keyColumns, access -> compileScanReader(access, order)),
+                            order,
+                            order.size());
         }
         List<SortKey> order = RowOrder.appendColumns(topK.order(), PlanAnalysis.listColumns(topK));
         Plan.Scan driver = findDrivingScan(topK.input());

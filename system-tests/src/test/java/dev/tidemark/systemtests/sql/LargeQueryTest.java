@@ -11,6 +11,10 @@ import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +68,50 @@ class LargeQueryTest extends ThreeNodeFixture {
                         "SELECT b.id % 2, count(*), count(DISTINCT a.id), max(b.next_id)"
                                 + " FROM items a JOIN items b ON b.id = a.next_id GROUP BY 1 ORDER BY 1"))
                 .containsExactly(List.of("0", "60000", "60000", "120001"), List.of("1", "59999", "59999", "120000"));
+    }
+
+    /** The concurrent writes delete the greatest values and move rows between groups. */
+    @Test
+    void aggregatingWriteOverALargeJoinCatchesUp() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE owners (id int PRIMARY KEY, region int NOT NULL)",
+                "CREATE TABLE boxes (id int PRIMARY KEY, owner_id int NOT NULL, weight int NOT NULL)",
+                "CREATE INDEX ON boxes (owner_id)",
+                "CREATE TABLE totals (region int, weight bigint, heaviest int)",
+                "INSERT INTO owners SELECT n, n % 7 FROM generate_series(0, 999) n",
+                "INSERT INTO boxes SELECT id, id % 1000, id FROM items");
+        String query =
+                "SELECT region, sum(weight), max(weight) FROM boxes b JOIN owners o ON o.id = b.owner_id GROUP BY 1";
+        AtomicBoolean stopped = new AtomicBoolean();
+        String timestamp;
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> writer = executor.submit(() -> {
+                try (Connection other = cluster.connect()) {
+                    for (int step = 0; !stopped.get(); step++) {
+                        executeAll(
+                                other,
+                                "DELETE FROM boxes WHERE id = " + (ROW_COUNT - step),
+                                "UPDATE owners SET region = (region + 1) % 7 WHERE id = " + step * 31 % 1000);
+                    }
+                }
+                return null;
+            });
+            try {
+                timestamp = listRows(connection, "EXPLAIN ANALYZE INSERT INTO totals " + query).stream()
+                        .map(row -> String.valueOf(row.getFirst()))
+                        .filter(line -> line.startsWith("Commit timestamp: "))
+                        .map(line -> line.substring(line.indexOf(':') + 1))
+                        .findFirst()
+                        .orElseThrow();
+            } finally {
+                stopped.set(true);
+            }
+            writer.get();
+        }
+        assertThat(listRows(connection, "TABLE totals"))
+                .hasSize(7)
+                .containsExactlyInAnyOrderElementsOf(listRows(connection, query + " AS OF " + timestamp));
     }
 
     @Test
