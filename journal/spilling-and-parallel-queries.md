@@ -101,9 +101,29 @@ Each change by itself, from consecutive builds under varying load:
   leave the filter to the gateway. It gave wrong answers, and the tests of that change had missed it.
 - A failed read of spilled values must not become an error row, which a write would record as its outcome. It is thrown.
 
+## Joins in writes
+
+An `INSERT ... SELECT` with a join and GROUP BY ran on one thread, because the join keeps its left rows for catching up. Three options:
+
+| Option | Why not, or why |
+|---|---|
+| Aggregate below the join, on the workers | Partitions are by hash of the primary key, so 20 shipments of a truck lie in nearly as many partitions, and almost nothing merges. Not built |
+| Every helper keeps the state of its share | Each would have to consume all changes of the right input, which slows the catch-up that must fit a reservation. Not built |
+| Load as a query does, and catch up by index look-ups | Chosen. It needs an index on both sides |
+
+A small write must still carry its rows to the sequencer, so it starts in the ordinary way, and starts again in parallel after some thousand rows.
+2 million rows joined to 500,000, into 500 groups, on one node with 4 cores of a shared machine at a load average of 60 to 85, alternating:
+
+| | Before | After |
+|---|---|---|
+| Idle, s | 10.1, 9.5, 9.5, 8.9 | 6.4, 4.3, 3.5, 4.6 |
+| Beside 40,000 inserts/s and 4,000 upserts/s of the right input, s, one run | 16.9 | 11.9 |
+
+The ingest shares those 4 cores. I could not reproduce the reported livelock at this size: with or without the left index, each run committed at its second attempt, with one reservation.
+
 ## What is left
 
 - `count(DISTINCT)` sends each value once per partition that has it, so workers reduce 20 rows per value only to about 10.
-- Joins in writes and transactions run on one thread, because their sources record the read set without synchronization.
+- A write's join runs on one thread unless both inputs have an index on its keys, and the grouping above it always does.
 - A spilled join or grouping costs 1 to 2 µs per input row on one thread, most of it for row objects outside the store.
 - `sum(DISTINCT)` reads all values of a changed group. The right rows of one key, and the rows up to a LIMIT, do not spill.
