@@ -189,8 +189,9 @@ public final class Sequencer {
         long absentTimestamp = 0;
         for (CommitRequest.TransactionEnd transaction : request.transactions()) {
             if (transaction.firstId() != null) {
+                // A barrier after the read must stop the request, even if the time of its id is still to come.
                 absentTimestamp = transaction.skipsProbe()
-                        ? ledger.computeAbsentTimestamp(transaction.firstId())
+                        ? Math.min(request.readTimestamp(), ledger.computeAbsentTimestamp(transaction.firstId()))
                         : request.readTimestamp();
             }
             if (ledger.mayHaveOutcome(transaction.idHash(), absentTimestamp)) {

@@ -143,6 +143,7 @@ final class SequencerFixture implements SequencerClock {
         private TransactionId id = new TransactionId.Session("session", ++transactionCount);
         private long catalogVersion = 1;
         private int followerCount;
+        private boolean skipsProbe;
         private CommitRequest.StageCommit stage;
         private CommitRequest.ReservationRequest reservation;
 
@@ -163,6 +164,11 @@ final class SequencerFixture implements SequencerClock {
         /** Adds empty transactions that share the outcome row of the first. */
         RequestDraft withFollowers(int count) {
             followerCount = count;
+            return this;
+        }
+
+        RequestDraft withoutProbe() {
+            skipsProbe = true;
             return this;
         }
 
@@ -212,7 +218,7 @@ final class SequencerFixture implements SequencerClock {
                     CommitRequest.TransactionEnd.encode(
                             IntStream.rangeClosed(0, followerCount)
                                     .mapToObj(index -> new CommitRequest.Boundary(
-                                            1, index == 0 ? id : id.findFollower(index), true))
+                                            1, index == 0 ? id : id.findFollower(index), true, null, skipsProbe))
                                     .toList(),
                             stage != null),
                     stage,

@@ -97,6 +97,15 @@ class SequencerTest {
     }
 
     @Test
+    void barrierStopsAnUnprobedRequestWhoseIdIsAheadOfTheCluster() {
+        TransactionId id = new TransactionId.Request("timed:" + (log.getTimestamp() / 1_000 + 300) + ":a");
+        RequestDraft delayed = log.draftInsert(1).withId(id).withoutProbe();
+        log.submit(new SequencerRequest.Barrier(List.of(id)));
+        assertResponse(delayed, Mismatch.class);
+        assertResponse(log.draftInsert(1).withId(id), Committed.class);
+    }
+
+    @Test
     void fenceDoesNotOverwriteConcurrentCommit() {
         long readTimestamp = log.getTimestamp();
         log.draftInsert(1).withId(REQUEST_ID).submit();
