@@ -87,7 +87,7 @@ that 56% of it was cache misses in the benchmark's own source, which leaves abou
 
 ## Statement shapes
 
-Selective statements cost the same on 30 thousand and 3 million rows from the first run; `docs/views.md` has the table. These
+Selective statements cost the same on 30 thousand and 3 million rows from the first run; [statement-shapes.md](statement-shapes.md) has the table. These
 were the worst, on 3 million rows. The first figure is one run and the second a median of three, both at a load average near 80.
 
 | Shape | Before, ms | After, ms | Change |

@@ -7,7 +7,7 @@ connection and sends every 10 ms, so its backlog grows as soon as its mean laten
 holds: its latency rose with that of all other commits, while only 5 to 25% of the processors were idle.
 
 Unless noted, figures are from three nodes on a shared machine with a load average of 25 to 340 on 32 cores, so only CPU time
-is compared. The statements are in [docs/large-statements.md](../docs/large-statements.md).
+is compared. The statements are [below](#figures-before-release-030).
 
 ## Roofline
 
@@ -88,3 +88,35 @@ favors a higher maximum, so these figures bound the growth without showing that 
 - In the history run, validating new keys and building the request took 30 to 90 ms of a reserved catch-up, and reading the changes 10 to 40 ms.
   Validation writes runs for a few corrections. Overlapping statements still queue for the 5% share of whole-table reservations.
 - `INSERT ... SELECT` over `generate_series` still runs on one gateway thread, at about 1 µs per row.
+
+## Figures before release 0.3.0
+
+Measured on three nodes on a 32-vCPU virtual machine that other work overloaded, so there are no durations here.
+[Performance](../docs/performance.md) has the duration of a sweep and the latency beside it. The statements are these, with 2 million rows unless noted:
+
+```sql
+CREATE TABLE swept_holds (id bigint PRIMARY KEY, shipment_id bigint NOT NULL, reason text NOT NULL, created_at timestamptz NOT NULL);
+CREATE INDEX ON swept_holds (shipment_id);
+CREATE INDEX ON swept_holds (created_at);
+INSERT INTO swept_holds SELECT n, n * 7919 % 30000000, 'customs', now() - interval '8 hours' + n * interval '1 millisecond'
+  FROM generate_series(1::bigint, 20000) n;
+DELETE FROM swept_holds WHERE created_at < now() - interval '6 hours';
+```
+
+**CPU time** of all nodes, without their JIT compilers, until 2.5 s after the commit; range of three runs. It includes all
+three replicas, but not the merge that later discards deleted rows.
+
+| Statement | µs per row |
+|---|---|
+| INSERT | 10.5 to 10.8 |
+| DELETE | 6.0 to 6.7 |
+
+**Live heap** of the node that used the most, with `-Xmx512m`, from repeated `jcmd PID GC.class_histogram` during the DELETE;
+one run each, with rows 100 µs apart. Buffers fill up to limits that follow from the heap size.
+
+| Deleted rows | Before, MiB | Largest sample, MiB |
+|---|---|---|
+| 0.5 million | 120 | 155 |
+| 2 million | 146 | 198 |
+| 5 million | 150 | 208 |
+| 10 million | 159 | 231 |

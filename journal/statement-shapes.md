@@ -1,6 +1,6 @@
 # Statement shapes on 30 million rows
 
-`docs/views.md` has the current table.
+[The latest complete table](#all-shapes) is from before release 0.2.0.
 
 ## A first run, on release 0.1.0
 
@@ -59,13 +59,76 @@ With built views, and before any change to them, the UPDATE that reads an aggreg
 build. The one that reads an aggregate over a join still took 1,589, 1,145 and 910 ms. Shapes that read a view through a join, or read
 all of it in a write, were missing from the script and proved worse still. `materialized-views.md` has the fixes and their figures.
 
-An earlier table in `docs/views.md` was from commit 289192f. The machine was shared, and the cluster ran at a lower priority. The load average
+An earlier complete table was from commit 289192f. The machine was shared, and the cluster ran at a lower priority. The load average
 was 76, 287 and 203 at the end of the three runs on 30 million rows, 170 to 195 in its sweeps, and 163 on 30,000 rows. The first run was
 the fastest in every scan, by up to 9 times, so the table says little about an idle machine and cannot be compared with the run above.
 
+## All shapes
+
+Milliseconds through psql at commit c424ce3, with built views: the median and the range of three runs. Three nodes with default heaps
+ran on an idle 32-vCPU virtual machine, and were restarted before each run. On 30 million rows, two unmeasured passes over the
+statements before the scans warmed the JIT, and each run's sweep deleted another quarter of the 15 million holds, so later runs
+read fewer. On 30,000 rows, each run is a new cluster's second pass over the whole file, after a reload.
+
+```sh
+psql "$URL" -v rows=30000000 -f system-tests/src/test/resources/shapes/load.sql
+psql "$URL" -f system-tests/src/test/resources/shapes/statements.sql
+```
+
+| Statement | 30,000 shipments | 30 million |
+|---|---|---|
+| UPDATE by primary key | 8 (8 to 9) | 5 (5 to 6) |
+| UPDATE by index | 8 (8 to 11) | 7 (6 to 9) |
+| UPDATE with NOT EXISTS | 9 (8 to 9) | 6 (4 to 8) |
+| UPDATE FROM | 8 (8 to 12) | 7 (6 to 8) |
+| UPDATE with a correlated count | 10 (10 to 11) | 10 (8 to 13) |
+| UPDATE with IN | 11 (10 to 11) | 9 (9 to 12) |
+| UPDATE with NOT IN | 10 (9 to 11) | 10 (7 to 10) |
+| UPDATE that reads an aggregate view | 13 (8 to 15) | 8 (7 to 8) |
+| UPDATE that reads a max view | 16 (15 to 16) | 10 (9 to 10) |
+| UPDATE that reads a join view | 10 (8 to 12) | 6 (5 to 7) |
+| UPDATE that reads an aggregate join view | 15 (15 to 16) | 13 (7 to 14) |
+| UPDATE that reads a whole aggregate view | 37 (32 to 37) | 38 (31 to 40) |
+| UPDATE that reads a whole max view | 89 (75 to 89) | 472 (339 to 571) |
+| UPDATE that reads a whole aggregate join view | 28 (24 to 29) | 16 (15 to 18) |
+| UPDATE that claims a job | 16 (13 to 18) | 17 (16 to 18) |
+| DELETE USING | 8 (8 to 11) | 7 (5 to 9) |
+| INSERT SELECT | 8 (7 to 12) | 6 (4 to 8) |
+| INSERT ON CONFLICT | 8 (8 to 9) | 6 (4 to 6) |
+| INSERT of max + 1 | 21 (12 to 25) | 12 (9 to 17) |
+| SELECT of a three-way join by index | 7 (6 to 12) | 4 (3 to 5) |
+| SELECT with ORDER BY an index and LIMIT | 7 (6 to 7) | 9 (8 to 9) |
+| SELECT with LIMIT over a join | 9 (8 to 11) | 9 (7 to 15) |
+| SELECT with ORDER BY an index and LIMIT over a join | 10 (10 to 20) | 9 (7 to 15) |
+| SELECT with an uncorrelated EXISTS | 4 (4 to 5) | 2 (2 to 4) |
+| SELECT of an aggregate view by key | 4 (3 to 5) | 3 (3 to 3) |
+| SELECT of a whole aggregate view | 13 (11 to 14) | 15 (14 to 16) |
+| SELECT of a max view by key | 9 (8 to 9) | 3 (3 to 3) |
+| SELECT of a whole max view | 54 (46 to 61) | 171 (164 to 198) |
+| SELECT of a join view by key | 5 (5 to 5) | 2 (2 to 3) |
+| SELECT of an aggregate join view by key | 6 (4 to 7) | 2 (2 to 3) |
+| SELECT of a join to an aggregate join view | 10 (8 to 10) | 4 (3 to 5) |
+| SELECT of a whole aggregate join view | 4 (4 to 8) | 4 (4 to 5) |
+| Scan: count(*) | 8 (8 to 14) | 929 (838 to 985) |
+| Scan: GROUP BY with sum | 22 (20 to 25) | 2,347 (2,216 to 2,532) |
+| Scan: GROUP BY with max | 10 (9 to 26) | 2,280 (2,236 to 2,384) |
+| Scan: count(DISTINCT) | 21 (16 to 23) | 5,436 (5,130 to 5,756) |
+| Scan: ORDER BY an expression and LIMIT | 17 (16 to 24) | 1,525 (1,493 to 2,437) |
+| Scan: join to a small table and GROUP BY | 18 (17 to 22) | 1,405 (1,155 to 1,448) |
+| Scan: join of two large tables and GROUP BY | 62 (62 to 62) | 5,093 (3,729 to 6,701) |
+| Scan: count(*) of a join view | 59 (42 to 61) | 4,814 (3,559 to 6,034) |
+| Scan: all rows | 24 (22 to 29) | 5,865 (5,820 to 6,285) |
+| Scan: all rows in order | 42 (39 to 56) | 12,462 (12,254 to 13,165) |
+| Sweep: DELETE of a quarter of the holds with EXISTS | 46 (38 to 47) | 7,405 (7,386 to 7,659) |
+| SELECT of a join view by key, just after the sweep | 10 (7 to 10) | 6 (6 to 8) |
+| SELECT of an aggregate join view by key, just after the sweep | 19 (18 to 22) | 453 (365 to 556) |
+| SELECT of a whole aggregate join view, just after the sweep | 29 (18 to 32) | 5,317 (5,036 to 5,680) |
+
+The first read of an aggregate over a join after a sweep waits for maintenance, unless it can compute its groups from 160,000 input rows.
+
 ## Against release 0.1.0, on an idle machine
 
-Release 0.1.0 (7f9642b) and commit c424ce3 ran alternately, three times each, on 30 million rows, by the method of `docs/views.md`.
+Release 0.1.0 (7f9642b) and commit c424ce3 ran alternately, three times each, on 30 million rows, by the method above.
 The release had one warm-up pass, with a statement timeout of 3 s, where c424ce3 had two. Measured statements had a timeout of 25 s.
 These are the shapes whose medians differ by more than 1.5 times, in ms with ranges. Each run times a statement once and rounds to whole
 ms, so differences of a few ms are weak evidence.
