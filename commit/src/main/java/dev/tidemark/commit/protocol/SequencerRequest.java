@@ -4,6 +4,7 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a gateway or the cluster controller asks of the sequencer. Every response is sent after a log entry commits. */
 public sealed interface SequencerRequest
@@ -11,6 +12,7 @@ public sealed interface SequencerRequest
                 SequencerRequest.Barrier,
                 SequencerRequest.Fence,
                 SequencerRequest.OpenStage,
+                SequencerRequest.ClaimRows,
                 SequencerRequest.AppendChunk,
                 SequencerRequest.AllocateSequence,
                 SequencerRequest.Propose {
@@ -22,6 +24,19 @@ public sealed interface SequencerRequest
 
     /** Opens a stage, whose id is the timestamp of the response. */
     record OpenStage(long gatewayInstance) implements SequencerRequest {}
+
+    /**
+     * Declares that a stage is changing rows of a table, and asks for the other stages that have done so and are still active. A
+     * claim is advice to other large writes: it delays no request, and no result depends on it.
+     *
+     * @param readTimestamp the response also has the recent claims whose stages committed after this
+     * @param description what other gateways need to recognize an overlap; null to repeat the question and renew the claim
+     */
+    record ClaimRows(
+            long stageId,
+            int tableId,
+            long readTimestamp,
+            @Nullable Bytes description) implements SequencerRequest {}
 
     /**
      * Appends chunks under one sequence number. Repeating it has no effect.

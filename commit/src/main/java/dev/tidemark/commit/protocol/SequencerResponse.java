@@ -34,6 +34,9 @@ public sealed interface SequencerResponse {
     /** A request other than a commit took effect at or before {@code timestamp}. */
     record Done(long timestamp, long value) implements SequencerResponse {}
 
+    /** The answer to {@link SequencerRequest.ClaimRows}. The claims have descriptions only if the request had one. */
+    record OlderClaims(List<SequencerRequest.ClaimRows> claims) implements SequencerResponse {}
+
     /** The request may or may not have taken effect. */
     record Indeterminate() implements SequencerResponse {}
 

@@ -86,6 +86,7 @@ public final class Sequencer {
             case SequencerRequest.Barrier barrier -> ledger.sendAfterCommit(recipient, appendBarrier(barrier));
             case SequencerRequest.Fence fence -> ledger.sendAfterCommit(recipient, appendFence(fence));
             case SequencerRequest.OpenStage open -> ledger.sendAfterCommit(recipient, openStage(open));
+            case SequencerRequest.ClaimRows claim -> ledger.sendAfterCommit(recipient, turns.recordClaim(claim));
             case SequencerRequest.AllocateSequence allocation ->
                 ledger.sendAfterCommit(recipient, allocateSequence(allocation));
             case SequencerRequest.Propose(ControlRecord record) ->

@@ -1,18 +1,22 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
  * Makes staged transactions take turns, in the order in which their stages were opened, for their last catch-up. A staged commit forces a long catch-up on
  * every transaction that reads its tables, which no reservation covers, so a slow one could lose every race against
  * faster ones. Small commits never wait for a turn, and no result depends on one.
+ *
+ * <p>It also keeps the <em>claims</em> by which gateways find out, before a scan, that an older stage changes the same rows.
  */
 final class StageTurns {
     /** How long a transaction whose turn has not come waits before its next attempt. */
@@ -21,11 +25,25 @@ final class StageTurns {
     /** A transaction loses its turn if it sends neither an attempt nor a chunk for this long. */
     static final long IDLE_TIMEOUT_MICROS = 3_000_000;
 
+    /** Bounds the memory of the claims, and the work and the size of a response. Further stages are not recorded. */
+    private static final int MAX_CLAIM_COUNT = 256;
+
     private final SequencerClock clock;
+    private final Map<Long, Claim> claimsByStageId = new TreeMap<>();
     private final Map<Long, Turn> turnsByStageId = new HashMap<>();
 
     /** The claim of a transaction that has had a mismatch, from {@code startMicros} until it is idle since {@code activeMicros}. */
     private record Turn(long stageId, Set<Integer> readTableIds, long startMicros, long activeMicros) {}
+
+    /** {@code commitTimestamp} is 0 while the stage is open. */
+    private record Claim(SequencerRequest.ClaimRows request, long activeMicros, long commitTimestamp) {
+        boolean concerns(SequencerRequest.ClaimRows other) {
+            return request.tableId() == other.tableId()
+                    && (commitTimestamp == 0
+                            ? request.stageId() != other.stageId()
+                            : commitTimestamp > other.readTimestamp());
+        }
+    }
 
     StageTurns(SequencerClock clock) {
         this.clock = clock;
@@ -42,6 +60,27 @@ final class StageTurns {
                                 turn.readTableIds(), stage.keyBounds().keySet()));
     }
 
+    SequencerResponse recordClaim(SequencerRequest.ClaimRows request) {
+        long nowMicros = clock.getMonotonicMicros();
+        renewClaim(request.stageId());
+        claimsByStageId.values().removeIf(claim -> nowMicros - claim.activeMicros() > IDLE_TIMEOUT_MICROS);
+        if (request.description() != null && claimsByStageId.size() < MAX_CLAIM_COUNT) {
+            claimsByStageId.put(request.stageId(), new Claim(request, nowMicros, 0));
+        }
+        return new SequencerResponse.OlderClaims(claimsByStageId.values().stream()
+                .filter(claim -> claim.concerns(request))
+                .map(Claim::request)
+                .map(older -> request.description() != null
+                        ? older
+                        : new SequencerRequest.ClaimRows(older.stageId(), older.tableId(), older.readTimestamp(), null))
+                .toList());
+    }
+
+    private void renewClaim(long stageId) {
+        claimsByStageId.computeIfPresent(
+                stageId, (_, claim) -> new Claim(claim.request(), clock.getMonotonicMicros(), claim.commitTimestamp()));
+    }
+
     /** A mismatch claims a turn. It starts after a long retry delay, so a wait for a reservation delays no other stage. */
     void recordResponse(CommitRequest request, SequencerResponse response) {
         CommitRequest.StageCommit stage = request.stage();
@@ -49,9 +88,16 @@ final class StageTurns {
             return;
         }
         if (!(response instanceof SequencerResponse.Mismatch mismatch)) {
+            Claim claim = claimsByStageId.get(stage.stageId());
             endTurn(stage.stageId());
+            if (claim != null && response instanceof SequencerResponse.Committed committed) {
+                claimsByStageId.put(
+                        stage.stageId(),
+                        new Claim(claim.request(), clock.getMonotonicMicros(), committed.lastTimestamp()));
+            }
             return;
         }
+        renewClaim(stage.stageId());
         long delayMicros = mismatch.retryDelayMicros() > RETRY_DELAY_MICROS ? mismatch.retryDelayMicros() : 0;
         long startMicros = clock.getMonotonicMicros() + delayMicros;
         Set<Integer> readTableIds = request.reads().listDependencies().stream()
@@ -61,6 +107,7 @@ final class StageTurns {
     }
 
     void recordChunk(long stageId) {
+        renewClaim(stageId);
         turnsByStageId.computeIfPresent(
                 stageId,
                 (_, turn) -> new Turn(stageId, turn.readTableIds(), turn.startMicros(), clock.getMonotonicMicros()));
@@ -68,5 +115,6 @@ final class StageTurns {
 
     void endTurn(long stageId) {
         turnsByStageId.remove(stageId);
+        claimsByStageId.remove(stageId);
     }
 }

@@ -239,6 +239,42 @@ class SequencerTest {
     }
 
     @Test
+    void claimLastsUntilItsStageIsDroppedOrIdle() {
+        List<Long> stageIds = List.of(log.openStage(), log.openStage(), log.openStage(), log.openStage());
+        claimRows(stageIds.get(0), 1);
+        claimRows(stageIds.get(1), 1);
+        assertThat(claimRows(stageIds.get(2), 2)).isEmpty();
+        assertThat(claimRows(stageIds.get(3), 1)).isEqualTo(stageIds.subList(0, 2));
+
+        log.submit(new SequencerRequest.Propose(new ControlRecord.StageDropped(stageIds.get(0))));
+        log.advanceClock(StageTurns.IDLE_TIMEOUT_MICROS);
+        appendChunk(stageIds.get(1), 0);
+        log.advanceClock(StageTurns.IDLE_TIMEOUT_MICROS);
+        assertThat(claimRows(stageIds.get(3), 1)).containsExactly(stageIds.get(1));
+        log.advanceClock(1);
+        assertThat(claimRows(stageIds.get(3), 1)).isEmpty();
+    }
+
+    @Test
+    void committedClaimConcernsOnlyEarlierReaders() {
+        long olderStageId = log.openStage();
+        long youngerStageId = log.openStage();
+        claimRows(youngerStageId, 1);
+        assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Committed.class);
+        assertThat(claimRows(olderStageId, 1)).containsExactly(youngerStageId);
+        assertThat(log.submit(new SequencerRequest.ClaimRows(olderStageId, 1, Long.MAX_VALUE, null))
+                        .join())
+                .isEqualTo(new SequencerResponse.OlderClaims(List.of()));
+    }
+
+    private List<Long> claimRows(long stageId, int tableId) {
+        SequencerResponse response = log.submit(new SequencerRequest.ClaimRows(stageId, tableId, 0, Bytes.EMPTY))
+                .join();
+        return ((SequencerResponse.OlderClaims) response)
+                .claims().stream().map(SequencerRequest.ClaimRows::stageId).toList();
+    }
+
+    @Test
     void droppedStageLosesItsTurn() {
         log.submit(new SequencerRequest.Propose(new ControlRecord.StageDropped(claimTurn())));
         long youngerStageId = log.openStage();

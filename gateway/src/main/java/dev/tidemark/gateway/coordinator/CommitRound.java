@@ -171,7 +171,8 @@ final class CommitRound {
                 }
                 workspace.moveTo(refreshView());
             }
-            case SequencerResponse.Done done -> throw new IllegalStateException("unexpected response " + done);
+            case SequencerResponse.Done _, SequencerResponse.OlderClaims _ ->
+                throw new IllegalStateException("the response to a commit request belongs to another kind of request");
         }
         return null;
     }

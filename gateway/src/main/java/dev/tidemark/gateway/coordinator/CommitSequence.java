@@ -58,14 +58,25 @@ final class CommitSequence {
         int unitEnd = findUnitEnd();
         int endIndex = started != null ? unitEnd : findRoundEnd(unitEnd);
         ClusterView view = services.getSettledView(state.getOptions().lastCommitTimestamp());
+        OverlapCheck.OverlapException overlap = null;
         while (true) {
             boolean isSingleUnit = endIndex == unitEnd;
             Workspace workspace = started != null ? started : new Workspace(services, state, view, !isSingleUnit);
             LiveTransaction live = workspace.getLive();
             try (workspace) {
+                if (overlap != null) {
+                    OverlapCheck.OverlapException awaited = overlap;
+                    overlap = null;
+                    workspace.awaitOlderWrites(awaited);
+                } else if (started == null && endIndex == committedCount + 1 && !hasInput(committedCount, endIndex)) {
+                    workspace.enableOverlapCheck();
+                }
                 steps.subList(committedCount + live.getStatements().size(), endIndex)
                         .forEach(step -> workspace.add(step.statement()));
                 return new CommitRound(services, state, workspace, listBoundaries(endIndex), null).run();
+            } catch (OverlapCheck.OverlapException e) {
+                overlap = e;
+                view = services.views().getView();
             } catch (TooLargeException e) {
                 endIndex = findShorterRoundEnd(unitEnd, endIndex, live.getSucceededCount());
             } catch (Workspace.PlanChangedException e) {

@@ -35,8 +35,11 @@ import org.jspecify.annotations.Nullable;
 /** Streams the updates of one large transaction into the log, invisible until it commits. Not thread-safe. */
 final class Stage {
 
-    private static final int MAX_CHUNKS_IN_FLIGHT = 6;
-    private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
+    /** The chunks in flight suffice for this rate at the log's latency, within the next two bounds. */
+    private static final long TARGET_BYTES_PER_SECOND = 500_000_000;
+
+    private static final int MIN_WINDOW_CHUNK_COUNT = 6;
+    private static final int MAX_WINDOW_CHUNK_COUNT = 32;
 
     /** With more keys staged since a validation, the next one checks the whole stage. */
     private static final int MAX_UNVALIDATED_KEY_COUNT = 1 << 18;
@@ -79,14 +82,20 @@ final class Stage {
     private boolean inSecondPart;
     private long peakBufferedBytes;
     private long pendingBytes;
+    private long minLatencyNanos = Long.MAX_VALUE;
     private long unvalidatedBytes;
 
     private record TablePartition(int tableId, int partition) {}
 
     private record PendingChunk(
-            SequencerRequest.AppendChunk request, CompletableFuture<SequencerResponse> call, long sizeBytes) {}
+            SequencerRequest.AppendChunk request,
+            CompletableFuture<SequencerResponse> call,
+            long sizeBytes,
+            long sendNanos) {}
 
-    Stage(Services services, Supplier<Cancellation> cancellation, MemoryContext parentMemory) {
+    /** {@code id} is that of an open stage without chunks. */
+    Stage(Services services, long id, Supplier<Cancellation> cancellation, MemoryContext parentMemory) {
+        this.id = id;
         this.services = services;
         memory = parentMemory.createChild();
         sequencer = services.sequencer();
@@ -95,9 +104,6 @@ final class Stage {
         partitionCount = services.views().getView().topology().getPartitionCount();
         chunkBytes = services.limits().chunkBytes();
         buffers = new ChunkBuffers(partitionCount, chunkBytes);
-        id = sequencer
-                .sendRequest(new SequencerRequest.OpenStage(services.instanceId()), cancellation.get())
-                .timestamp();
     }
 
     long getId() {
@@ -251,9 +257,21 @@ final class Stage {
         SequencerRequest.AppendChunk request = new SequencerRequest.AppendChunk(id, chunkCount, chunks, inSecondPart);
         chunkCount = request.sequence() + 1;
         unpreparedBytes += byteCount;
-        pendingChunks.add(new PendingChunk(request, sequencer.startCall(request), byteCount));
+        pendingChunks.add(new PendingChunk(
+                request,
+                sequencer.startCall(request),
+                byteCount,
+                services.platform().getNanos()));
         pendingBytes += byteCount;
-        awaitChunks(MAX_CHUNKS_IN_FLIGHT);
+        awaitChunks(computeWindowBytes());
+    }
+
+    private long computeWindowBytes() {
+        long latencyBytes = minLatencyNanos == Long.MAX_VALUE || memory.isScarce()
+                ? 0
+                : TARGET_BYTES_PER_SECOND / 1000 * minLatencyNanos / TimeUnit.MILLISECONDS.toNanos(1);
+        return Math.clamp(
+                latencyBytes, (long) MIN_WINDOW_CHUNK_COUNT * chunkBytes, (long) MAX_WINDOW_CHUNK_COUNT * chunkBytes);
     }
 
     /** Waits until the earlier chunks have taken their time, and then accounts for {@code byteCount} further bytes. */
@@ -266,9 +284,9 @@ final class Stage {
                 + services.throttle().getSendNanos(byteCount, nowNanos);
     }
 
-    private void awaitChunks(int maxPendingCount) {
-        while (pendingChunks.size() > maxPendingCount
-                || (pendingChunks.size() > 1 && pendingBytes > MAX_BYTES_IN_FLIGHT)) {
+    /** A window that is not 0 has room for one chunk of any size. */
+    private void awaitChunks(long windowBytes) {
+        while (pendingBytes > windowBytes && (windowBytes == 0 || pendingChunks.size() > 1)) {
             PendingChunk chunk = pendingChunks.element();
             chunkTimestamp = Math.max(
                     chunkTimestamp,
@@ -276,6 +294,7 @@ final class Stage {
                             .finishCall(chunk.call(), chunk.request(), cancellation.get())
                             .timestamp());
             pendingBytes -= pendingChunks.remove().sizeBytes();
+            minLatencyNanos = Math.min(minLatencyNanos, services.platform().getNanos() - chunk.sendNanos());
         }
     }
 }

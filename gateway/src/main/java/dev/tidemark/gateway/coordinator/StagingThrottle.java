@@ -10,14 +10,17 @@ final class StagingThrottle {
     /** Every stage may send this much per second, so it ends however slow small commits are. */
     static final long MIN_BYTES_PER_SECOND = 40_000_000;
 
-    /** Stages are not slowed up to this mean latency. */
-    private static final long LOW_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    /** Stages are not slowed up to this mean latency, or up to 1.5 times the idle latency, and run at their minimum rate from twice that. */
+    private static final long MIN_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-    /** Stages run at their minimum rate from this mean latency. */
-    private static final long HIGH_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+    /** Lasting overload must not pass for a slow network. */
+    private static final long MAX_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** Keeps a single deferred commit from slowing a stage. */
-    private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** A sample counts as at most this multiple of the threshold, which keeps a single deferred commit from slowing a stage. */
+    private static final int MAX_SAMPLE_FACTOR = 7;
+
+    /** The idle latency is the least latency in the current period of this length and in the one before it. */
+    private static final long IDLE_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /** Without a small commit for this long, there is none to protect. */
     private static final long SAMPLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -28,11 +31,28 @@ final class StagingThrottle {
     private volatile long meanLatencyNanos;
 
     private volatile long lastSampleNanos;
+    private volatile long periodStartNanos;
+    private volatile long periodMinNanos = Long.MAX_VALUE;
+    private volatile long previousMinNanos = Long.MAX_VALUE;
 
     void recordSmallCommit(long startNanos, long endNanos) {
+        long latencyNanos = endNanos - startNanos;
+        if (periodMinNanos == Long.MAX_VALUE || endNanos - periodStartNanos > IDLE_PERIOD_NANOS) {
+            previousMinNanos = periodMinNanos;
+            periodMinNanos = latencyNanos;
+            periodStartNanos = endNanos;
+        } else if (latencyNanos < periodMinNanos) {
+            periodMinNanos = latencyNanos;
+        }
         long mean = meanLatencyNanos;
-        meanLatencyNanos = mean + (Math.min(endNanos - startNanos, MAX_SAMPLE_NANOS) - mean) / SMOOTHING_FACTOR;
+        meanLatencyNanos =
+                mean + (Math.min(latencyNanos, MAX_SAMPLE_FACTOR * getThresholdNanos()) - mean) / SMOOTHING_FACTOR;
         lastSampleNanos = endNanos;
+    }
+
+    private long getThresholdNanos() {
+        return Math.clamp(
+                (long) (1.5 * Math.min(periodMinNanos, previousMinNanos)), MIN_THRESHOLD_NANOS, MAX_THRESHOLD_NANOS);
     }
 
     /** Returns the time that a stage should take, at least, to send {@code byteCount} bytes. */
@@ -40,8 +60,7 @@ final class StagingThrottle {
         if (nowNanos - lastSampleNanos > SAMPLE_TIMEOUT_NANOS) {
             return 0;
         }
-        double pressure = Math.clamp(
-                (double) (meanLatencyNanos - LOW_LATENCY_NANOS) / (HIGH_LATENCY_NANOS - LOW_LATENCY_NANOS), 0, 1);
+        double pressure = Math.clamp((double) meanLatencyNanos / getThresholdNanos() - 1, 0, 1);
         return (long) (pressure * byteCount * TimeUnit.SECONDS.toNanos(1) / MIN_BYTES_PER_SECOND);
     }
 }

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,11 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private final DataflowLimits limits;
     private volatile @Nullable Stage stage;
     private boolean stageCommitted;
+    private boolean checksOverlap;
+
+    /** Present while it holds the first updates back from a stage that is not open yet. */
+    private @Nullable OverlapCheck overlapCheck;
+
     private @Nullable RowLocks locks;
 
     /** Ends an evaluation whose plans a catalog change has invalidated. */
@@ -91,10 +97,37 @@ final class Workspace implements TransactionHost, AutoCloseable {
     Stage openStage() {
         Stage current = stage;
         if (current == null) {
-            current = new Stage(services, state::getCancellation, limits.memory());
-            stage = current;
-            state.setStage(current);
+            current = adoptStage(services.sequencer()
+                    .sendRequest(new SequencerRequest.OpenStage(services.instanceId()), getCancellation())
+                    .timestamp());
         }
+        if (overlapCheck != null) {
+            List<TableUpdate> heldUpdates = overlapCheck.getUpdates();
+            overlapCheck = null;
+            for (TableUpdate update : heldUpdates) {
+                current.add(update, live.getCatalog());
+            }
+        }
+        return current;
+    }
+
+    /** Makes the only statement, if it turns out large, end with an {@link OverlapCheck.OverlapException} when it should wait. */
+    void enableOverlapCheck() {
+        checksOverlap = true;
+    }
+
+    /** Takes over the stage of an earlier evaluation, waits for the writes that it overlaps, and moves past them. It must have no statements. */
+    void awaitOlderWrites(OverlapCheck.OverlapException overlap) {
+        adoptStage(overlap.getStageId());
+        state.setPhase(Progress.Phase.CATCHING_UP);
+        OverlapCheck.awaitOlderWrites(services, overlap, getCancellation());
+        moveTo(services.views().refreshView(getCancellation()));
+    }
+
+    private Stage adoptStage(long stageId) {
+        Stage current = new Stage(services, stageId, state::getCancellation, limits.memory());
+        stage = current;
+        state.setStage(current);
         return current;
     }
 
@@ -170,7 +203,8 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     void markStageCommitted() {
-        stageCommitted = true;
+        // An adopted stage stays unused if the statement has turned out small.
+        stageCommitted = live.isStaged();
     }
 
     void setLocks(RowLocks newLocks) {
@@ -204,7 +238,31 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     @Override
     public void stageUpdate(TableUpdate update) {
-        openStage().add(update, live.getCatalog());
+        if (checksOverlap && stage == null) {
+            holdBackUpdate(update);
+        } else {
+            openStage().add(update, live.getCatalog());
+        }
+    }
+
+    private void holdBackUpdate(TableUpdate update) {
+        LiveStatement statement = live.getStatements().getFirst();
+        OverlapCheck check = overlapCheck != null
+                ? overlapCheck
+                : new OverlapCheck(services, Objects.requireNonNull(statement.getPlan()), statement.getContext());
+        overlapCheck = check;
+        if (check.addUpdate(update)) {
+            overlapCheck = null;
+            Stage opened = openStage();
+            try {
+                check.claimRows(opened.getId(), live.getCatalog().version(), live.getTimestamp(), getCancellation());
+            } catch (OverlapCheck.OverlapException e) {
+                // The next workspace adopts the stage, so this one must not drop it.
+                stage = null;
+                throw e;
+            }
+            check.getUpdates().forEach(held -> opened.add(held, live.getCatalog()));
+        }
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ class CommitScenarioTest {
     private final SimulatedPlatform platform = new SimulatedPlatform(1);
     private final SimulatedCluster cluster = new SimulatedCluster(platform, 1 << 20);
     private final SimulatedClient client = createClient("client");
+    private int writerCount;
 
     @BeforeEach
     void createTables() {
@@ -101,6 +103,83 @@ class CommitScenarioTest {
                     .contains("already committed at timestamp "
                             + first.timestamps().getFirst());
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id <= 200", "id <= 200 + %d", "id IN (SELECT branch FROM audit)"})
+    void overlappingLargeUpdatesStageTheirRowsOnce(String condition) {
+        loadHolds();
+        String update = "UPDATE holds SET account_id = account_id + 1 WHERE ";
+        long aloneChunkCount = runConcurrently(1, index -> update + condition.formatted(index))
+                .getFirst()
+                .statistics()
+                .stagedChunkCount();
+        List<CommitReport> reports = runConcurrently(8, index -> update + condition.formatted(index));
+        assertThat(reports).allSatisfy(report -> {
+            assertThat(report.results().getFirst().rowCount()).isEqualTo(200);
+            assertThat(report.statistics().caughtUpUpdateCount()).isZero();
+            assertThat(report.statistics().stagedChunkCount()).isLessThanOrEqualTo(aloneChunkCount + 1);
+        });
+        assertThat(runConcurrently(1, _ -> "DELETE FROM holds WHERE account_id = 9")
+                        .getFirst()
+                        .results()
+                        .getFirst()
+                        .rowCount())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void disjointLargeUpdatesScanOnce() {
+        loadHolds();
+        assertThat(runConcurrently(4, index -> "UPDATE holds SET account_id = 1 WHERE id % 4 = " + index))
+                .allSatisfy(report ->
+                        assertThat(report.statistics().scannedRowCount()).isEqualTo(50));
+    }
+
+    @Test
+    void waitingDeleteThatFindsNoRowsDropsItsStage() {
+        loadHolds();
+        assertThat(runConcurrently(3, _ -> "DELETE FROM holds WHERE account_id = 0").stream()
+                        .map(report -> report.results().getFirst().rowCount()))
+                .containsExactlyInAnyOrder(200L, 0L, 0L);
+        assertThat(cluster.getState().stages()).isEmpty();
+    }
+
+    @Test
+    void openTransactionDelaysNoLargeUpdate() {
+        loadHolds();
+        String update = "UPDATE holds SET account_id = account_id + 1";
+        runToCompletion(() -> {
+            Transaction transaction = client.runInteractively(update);
+            assertThat(client.executeWrite(update).statistics().scannedRowCount())
+                    .isEqualTo(200);
+            assertThat(client.commitInteractively(transaction).error()).isNull();
+        });
+    }
+
+    private void loadHolds() {
+        runToCompletion(() -> {
+            client.executeWrite("INSERT INTO audit SELECT n, 0 FROM generate_series(1, 200) AS n");
+            client.executeWrite("INSERT INTO holds SELECT n, 0 FROM generate_series(1, 200) AS n");
+            platform.sleep(TimeUnit.SECONDS.toNanos(1), new Cancellation());
+        });
+        cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(2));
+    }
+
+    private List<CommitReport> runConcurrently(int clientCount, IntFunction<String> statements) {
+        List<CommitReport> reports = new ArrayList<>();
+        IntStream.range(0, clientCount).forEach(index -> {
+            SimulatedClient writer = createClient("writer" + ++writerCount);
+            platform.runInBackground(() -> {
+                writer.connect();
+                reports.add(writer.executeWrite(statements.apply(index)));
+            });
+        });
+        runToCompletion(() -> {});
+        assertThat(reports)
+                .hasSize(clientCount)
+                .allSatisfy(report -> assertThat(report.error()).isNull());
+        return reports;
     }
 
     @Test

@@ -28,8 +28,20 @@ class StagingThrottleTest {
     }
 
     @Test
+    void thresholdFollowsTheIdleLatencyOfASlowNetwork() {
+        recordCommits(500, 12);
+        assertThat(getSendNanos()).isZero();
+        recordCommits(500, 40);
+        assertThat(getSendNanos()).isEqualTo(SECONDS.toNanos(1));
+        recordCommits(3_000, 40);
+        assertThat(getSendNanos()).isZero();
+    }
+
+    @Test
     void throttleEndsWithTheSmallCommits() {
+        recordCommits(1, 2);
         recordCommits(500, 10);
+        assertThat(getSendNanos()).isPositive();
         nowNanos += SECONDS.toNanos(1);
         assertThat(getSendNanos()).isZero();
     }

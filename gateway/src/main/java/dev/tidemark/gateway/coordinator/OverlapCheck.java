@@ -1,0 +1,142 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.TableUpdate;
+import dev.tidemark.commit.change.WriteFootprint;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Sleep;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Finds out from the first updates of a large write whether older ones are changing the same rows, or have done so since its timestamp. Each of their commits would
+ * make it stage those rows again, so it stops, waits for them and scans afterwards. Only a statement that does not depend on its
+ * client takes part. One thread uses it.
+ */
+final class OverlapCheck {
+    private static final int MAX_UPDATE_COUNT = 32;
+    private static final long POLL_NANOS_PER_BLOCKER = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** If no older write ends for this long, the statement runs beside them, so that none acts as a lock. */
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Services services;
+    private final ExecutablePlan plan;
+    private final StatementContext context;
+    private final int tableId;
+    private final List<TableUpdate> updates = new ArrayList<>(0);
+    private long sizeBytes;
+
+    /** Ends an evaluation that should wait. Its stage is open and empty, and whoever catches it must use or drop that stage. */
+    static final class OverlapException extends RuntimeException {
+        private final long stageId;
+        private final int tableId;
+        private final transient Set<Long> blockerIds;
+
+        private OverlapException(long stageId, int tableId, Set<Long> blockerIds) {
+            super(null, null, false, false);
+            this.stageId = stageId;
+            this.tableId = tableId;
+            this.blockerIds = blockerIds;
+        }
+
+        long getStageId() {
+            return stageId;
+        }
+    }
+
+    OverlapCheck(Services services, ExecutablePlan plan, StatementContext context) {
+        this.services = services;
+        this.plan = plan;
+        this.context = context;
+        tableId = Objects.requireNonNull(plan.getTargetTable()).id();
+    }
+
+    /** Holds {@code update} back, and returns whether there are now enough for {@link #claimRows}. */
+    boolean addUpdate(TableUpdate update) {
+        updates.add(update);
+        sizeBytes += update.row().getEncoded().length;
+        return updates.size() >= Math.min(MAX_UPDATE_COUNT, services.limits().maxRowCount())
+                || sizeBytes > WriteFootprint.MAX_PART_BYTES;
+    }
+
+    List<TableUpdate> getUpdates() {
+        return updates;
+    }
+
+    /** Claims the statement's rows for the empty stage {@code stageId}, and throws {@link OverlapException} if it should wait. */
+    void claimRows(long stageId, long catalogVersion, long readTimestamp, Cancellation cancellation) {
+        List<Row> oldRows = updates.stream()
+                .filter(update -> update.tableId() == tableId && update.diff() < 0)
+                .map(TableUpdate::row)
+                .toList();
+        if (oldRows.isEmpty() || callsSleep()) {
+            return;
+        }
+        WriteFootprint footprint = WriteFootprint.create(
+                plan,
+                context,
+                catalogVersion,
+                oldRows.stream()
+                        .filter(row -> row.getEncoded().length <= WriteFootprint.MAX_PART_BYTES)
+                        .toList());
+        Set<Long> blockerIds = requestOlderClaims(
+                        services,
+                        new SequencerRequest.ClaimRows(stageId, tableId, readTimestamp, footprint.encode()),
+                        cancellation)
+                .stream()
+                .filter(claim -> footprint.overlaps(WriteFootprint.decode(Objects.requireNonNull(claim.description()))))
+                .map(SequencerRequest.ClaimRows::stageId)
+                .collect(Collectors.toSet());
+        if (!blockerIds.isEmpty()) {
+            throw new OverlapException(stageId, tableId, blockerIds);
+        }
+    }
+
+    /** A statement that sleeps leaves the cluster idle, so running others after it would only delay them. */
+    private boolean callsSleep() {
+        return Plans.containsNode(
+                plan.getPlan().source(),
+                node -> Plans.listOwnExpressions(node).stream()
+                        .anyMatch(expression -> Expressions.containsNode(expression, Sleep::isCall)));
+    }
+
+    /** Blocks until the writes that caused {@code overlap} have ended or are idle, or until none has ended for too long. */
+    static void awaitOlderWrites(Services services, OverlapException overlap, Cancellation cancellation) {
+        Platform platform = services.platform();
+        long progressNanos = platform.getNanos();
+        long blockerCount = overlap.blockerIds.size();
+        while (blockerCount > 0 && platform.getNanos() - progressNanos < MAX_WAIT_NANOS) {
+            platform.sleep(
+                    Math.min(MAX_POLL_NANOS, blockerCount * blockerCount * POLL_NANOS_PER_BLOCKER), cancellation);
+            long remainingCount = requestOlderClaims(
+                            services,
+                            new SequencerRequest.ClaimRows(overlap.stageId, overlap.tableId, Long.MAX_VALUE, null),
+                            cancellation)
+                    .stream()
+                    .filter(claim -> overlap.blockerIds.contains(claim.stageId()))
+                    .count();
+            progressNanos = remainingCount < blockerCount ? platform.getNanos() : progressNanos;
+            blockerCount = remainingCount;
+        }
+    }
+
+    /** A new leader knows no claims, so a lost answer counts as none. */
+    private static List<SequencerRequest.ClaimRows> requestOlderClaims(
+            Services services, SequencerRequest.ClaimRows request, Cancellation cancellation) {
+        return services.sequencer().sendOnce(request, cancellation) instanceof SequencerResponse.OlderClaims older
+                ? older.claims()
+                : List.of();
+    }
+}
