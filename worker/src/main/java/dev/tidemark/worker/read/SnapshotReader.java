@@ -4,20 +4,18 @@ import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DescendingScan;
 import dev.tidemark.worker.store.RangeScan;
 import dev.tidemark.worker.store.Snapshot;
 import dev.tidemark.worker.table.LocalAggregate;
 import dev.tidemark.worker.table.SecondaryIndex;
 import dev.tidemark.worker.table.StoredTable;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows that a {@link ReadPath} finds at one timestamp into a page. Not thread-safe. */
 final class SnapshotReader {
-    /** A descending scan reads a larger value when it reaches its key, and not with the window of keys. */
-    private static final int MAX_BUFFERED_VALUE_BYTES = 16 << 10;
 
     private final StoredTable table;
     private final ReadPath path;
@@ -104,36 +102,22 @@ final class SnapshotReader {
     }
 
     private byte @Nullable [] scanDescending(KeyRange remaining, KeyRange range) {
-        Snapshot snapshot = path.source().getKeyspace().openSnapshot(timestamp);
-        Cursor cursor = snapshot.openCursor();
-        KeyRange unread = remaining;
-        while (!unread.isEmpty()) {
-            byte[] upperKey = unread.upper().getArray();
-            if (!page.tryVisit()) {
-                return upperKey;
-            }
-            KeyRange window =
-                    unread.intersect(new KeyRange(Bytes.wrap(snapshot.findWindowStart(upperKey)), unread.upper()));
-            List<Bytes> keys = new ArrayList<>();
-            List<byte @Nullable []> values = new ArrayList<>();
-            boolean found = cursor.seek(window.lower().getArray());
-            for (; found && cursor.compareKey(upperKey) < 0; found = cursor.next()) {
-                if (!cursor.isTombstone()) {
-                    keys.add(Bytes.wrap(cursor.copyKey()));
-                    values.add(cursor.getValueLength() <= MAX_BUFFERED_VALUE_BYTES ? cursor.copyValue() : null);
+        try (DescendingScan scan =
+                path.source().getKeyspace().openDescendingScan(timestamp, remaining.lower(), remaining.upper())) {
+            for (Bytes position = scan.getPosition(); position != null; position = scan.getPosition()) {
+                if (!page.tryVisit()) {
+                    return position.getArray();
+                }
+                for (Iterator<DescendingScan.Entry> entries = scan.readWindow().iterator(); entries.hasNext(); ) {
+                    DescendingScan.Entry entry = entries.next();
+                    if (!addEntry(entry.key(), entry.value().get(), range)) {
+                        return null;
+                    }
+                    if (entries.hasNext() && !page.tryVisit()) {
+                        return entry.key();
+                    }
                 }
             }
-            for (int index = keys.size() - 1; index >= 0; index--) {
-                byte[] key = keys.get(index).getArray();
-                byte[] value = values.get(index);
-                if (!addEntry(key, value != null ? value : Objects.requireNonNull(snapshot.get(key)), range)) {
-                    return null;
-                }
-                if (index > 0 && !page.tryVisit()) {
-                    return keys.get(index).getArray();
-                }
-            }
-            unread = new KeyRange(unread.lower(), window.lower());
         }
         return null;
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.store;
 
+import dev.tidemark.core.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -29,7 +30,8 @@ public final class Keyspace {
 
     private volatile Coverage coverage;
     private volatile boolean dropped;
-    private final DeletedRanges deletedRanges = new DeletedRanges();
+    private final DeletedRanges deletedRanges = new DeletedRanges(false);
+    private final DeletedRanges deletedTails = new DeletedRanges(true);
 
     /** A merge of layers that hold {@code inputBytes}. */
     public record Compaction(long inputBytes, Consumer<IntConsumer> task) {
@@ -93,6 +95,11 @@ public final class Keyspace {
         scanCosts.recordScan();
         boolean tracksDeletions = options.kind() instanceof ValueKind.Replacing;
         return new RangeScan(openSnapshot(timestamp), tracksDeletions ? deletedRanges : null);
+    }
+
+    /** Returns a scan from {@code upperKey}, exclusive, down to {@code lowerKey}, inclusive. The keyspace must hold rows and not sums. */
+    public DescendingScan openDescendingScan(long timestamp, Bytes lowerKey, Bytes upperKey) {
+        return new DescendingScan(openSnapshot(timestamp), deletedTails, lowerKey, upperKey);
     }
 
     /** Returns an estimate of the number of keys that the next scan has to sort before it starts. */

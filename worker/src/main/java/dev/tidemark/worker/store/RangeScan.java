@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * concerns a fixed timestamp, so writes never have to invalidate it.
  */
 public final class RangeScan implements AutoCloseable {
-    private static final int MIN_REPORTED_TOMBSTONES = 256;
 
     private final Snapshot snapshot;
     private final @Nullable DeletedRanges ranges;
@@ -107,7 +106,7 @@ public final class RangeScan implements AutoCloseable {
             // starts too late.
             boolean renewsRange = previousPage != null
                     || (knownRange != null && knownRange.lowerKey().equals(lowerKey));
-            if (renewsRange || leadingTombstoneCount >= MIN_REPORTED_TOMBSTONES) {
+            if (renewsRange || leadingTombstoneCount >= DeletedRange.MIN_TOMBSTONE_COUNT) {
                 Bytes start = previousPage != null ? previousPage.lowerKey() : lowerKey;
                 Bytes end = Bytes.wrap(isInRange() ? cursor.copyKey() : upperKey);
                 ranges.addRange(new DeletedRange(start, end, snapshot.getTimestamp()));

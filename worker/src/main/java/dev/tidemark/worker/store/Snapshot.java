@@ -70,12 +70,15 @@ public final class Snapshot {
     }
 
     /**
-     * Returns a key below {@code upperKey} such that each layer has few entries between the two; it is empty if few entries
+     * Returns a key below {@code upperKey} such that each layer that ends after {@code afterTimestamp} has few entries between the two; it is empty if few entries
      * precede {@code upperKey} at all. Cursors only ascend, so a descending scan reads such windows one after another.
      */
-    public byte[] findWindowStart(byte[] upperKey) {
+    byte[] findWindowStart(byte[] upperKey, long afterTimestamp) {
         byte[] start = Cursor.NO_BYTES;
         for (Layer layer : layers) {
+            if (layer.getMaxTimestamp() <= afterTimestamp) {
+                continue;
+            }
             if (layer instanceof Memtable memtable) {
                 start = selectLaterKey(start, memtable.findEarlierKey(upperKey));
             }

@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -172,6 +174,52 @@ class KeyspaceTest {
             }
         }
         assertThat(visitedCount / heads.size()).isLessThan(400);
+    }
+
+    @Test
+    void descendingScansSkipTheDeletedTailOfEachGroup() {
+        int groupCount = 20;
+        long groupSize = 4_000;
+        for (long id = 0; id < groupCount * groupSize; id++) {
+            keyspace.put(KeyCodec.encode(id).getArray(), 1, new byte[40]);
+        }
+        flushMemtable();
+        NavigableSet<Long> ids = new TreeSet<>();
+        for (long id = 0; id < groupCount * groupSize; id++) {
+            if (id % groupSize < 100) {
+                ids.add(id);
+            } else {
+                keyspace.put(KeyCodec.encode(id).getArray(), 2, null);
+            }
+        }
+        flushMemtable();
+        long windowCount = 0;
+        int scanCount = 600;
+        for (int step = -groupCount; step < scanCount; step++) {
+            long now = (step + groupCount + 1) * 20_000L;
+            long changedId = random.nextLong(groupCount * groupSize);
+            boolean isInserted = random.nextInt(4) == 0;
+            changedId = isInserted ? changedId : Objects.requireNonNull(ids.floor(changedId));
+            if (changedId % groupSize != 0) {
+                keyspace.put(KeyCodec.encode(changedId).getArray(), now, isInserted ? new byte[40] : null);
+                if (isInserted) {
+                    ids.add(changedId);
+                } else {
+                    ids.remove(changedId);
+                }
+            }
+            long firstId = Math.floorMod(step, groupCount) * groupSize;
+            try (DescendingScan scan =
+                    keyspace.openDescendingScan(now, KeyCodec.encode(firstId), KeyCodec.encode(firstId + groupSize))) {
+                List<DescendingScan.Entry> entries = List.of();
+                for (; entries.isEmpty(); entries = scan.readWindow()) {
+                    windowCount += step < 0 ? 0 : 1;
+                }
+                assertThat(Bytes.wrap(entries.getFirst().key()))
+                        .isEqualTo(KeyCodec.encode(ids.lower(firstId + groupSize)));
+            }
+        }
+        assertThat(windowCount / scanCount).isLessThan(10);
     }
 
     private int countLayersAfterScans(int scanCount) {
