@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.DataSource;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,20 @@ final class AnchoredGroupNode implements Node {
             return Cursors.concatenate(changes);
         }
 
+        /** Returns true only if {@code changes} cancel in the columns that the anchors use. */
+        private boolean isUnchanged(UpdateCursor changes) {
+            List<Update> updates = execution.tryCollect(changes, PackedRows.MAX_ROW_COUNT);
+            if (updates == null || updates.isEmpty()) {
+                return updates != null;
+            }
+            UnaryOperator<Row> projection = join.anchors() instanceof PackedScanNode scan
+                    ? scan.columns()::projectRow
+                    : UnaryOperator.identity();
+            return Cursors.consolidate(Lists.transform(
+                            updates, update -> new Update(projection.apply(update.row()), update.diff())))
+                    .isEmpty();
+        }
+
         private GroupId identifyGroup(@Nullable List<Row> keys) {
             List<ReadSpec> reads = new ArrayList<>(1);
             if (join.anchors() instanceof PackedScanNode scan) {
@@ -143,7 +159,9 @@ final class AnchoredGroupNode implements Node {
                                             execution.createChild(false, committed),
                                             keyColumns,
                                             keys,
-                                            anchorReads,
+                                            progress -> anchorReads.stream()
+                                                    .allMatch(spec -> isUnchanged(
+                                                            committed.readRecentChanges(spec, progress, timestamp))),
                                             facts,
                                             timestamp)));
         }

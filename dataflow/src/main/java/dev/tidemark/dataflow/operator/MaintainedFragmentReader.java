@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,17 +114,18 @@ final class MaintainedFragmentReader {
     }
 
     /**
-     * Returns the result of {@code facts}, which is one group as long as the rows of {@code anchorReads} stay as they are at
+     * Returns the result of {@code facts}, which is one group as long as its anchors stay as they are at
      * {@code timestamp}. It starts from the stored group if they have since its progress timestamp. It never waits for the maintainer.
      *
      * @param execution reads committed history, and is closed with the result
+     * @param areAnchorsUnchanged tests a progress timestamp
      * @param keys the group's values of {@code loadColumns}, or null if the scan selects it
      */
     UpdateCursor openGroup(
             Execution execution,
             List<Integer> loadColumns,
             @Nullable List<Row> keys,
-            List<ReadSpec> anchorReads,
+            LongPredicate areAnchorsUnchanged,
             ReadSpec facts,
             long timestamp) {
         KnownProgress known = knownProgress;
@@ -136,7 +138,7 @@ final class MaintainedFragmentReader {
             long progress = known != null && isKnown ? known.progress() : refreshProgress(execution, timestamp);
             Map<Bytes, Row> corrections = progress == ABSENT || progress == FAILED
                     ? null
-                    : computeGroupCorrections(execution, anchorReads, facts, progress, timestamp);
+                    : computeGroupCorrections(execution, areAnchorsUnchanged, facts, progress, timestamp);
             if (corrections == null) {
                 return execution.getSource().read(facts, timestamp);
             }
@@ -156,13 +158,11 @@ final class MaintainedFragmentReader {
 
     /** Returns null if an anchor has changed, or the changes are no longer retained. */
     private @Nullable Map<Bytes, Row> computeGroupCorrections(
-            Execution execution, List<ReadSpec> anchorReads, ReadSpec facts, long progress, long timestamp) {
+            Execution execution, LongPredicate areAnchorsUnchanged, ReadSpec facts, long progress, long timestamp) {
         DataSource source = execution.getSource();
         Map<Bytes, Row> corrections = new HashMap<>();
         try (UpdateCursor factChanges = source.readRecentChanges(facts, progress, timestamp)) {
-            List<Update> anchorChanges = execution.tryCollect(
-                    Cursors.openAll(anchorReads, spec -> source.readRecentChanges(spec, progress, timestamp)), 0);
-            if (anchorChanges == null) {
+            if (!areAnchorsUnchanged.test(progress)) {
                 return null;
             }
             factChanges.drain(update -> {
