@@ -34,6 +34,12 @@ final class RaftRpcClient implements RpcClient {
     /** Outlasts the longest candidacy, which {@link RaftTimers} ends. */
     private static final long VOTE_TIMEOUT_MILLIS = 5000;
 
+    /**
+     * Entries are compressed only while a follower has more than this outstanding. Every commit waits for the compression, so it
+     * pays only if the network is the slower of the two; see journal/separate-machines.md.
+     */
+    private static final long COMPRESSION_THRESHOLD_BYTES = 1 << 20;
+
     private final Transport transport;
     private final RejoinGate gate;
     private final LeaderMonitor leaderMonitor;
@@ -85,7 +91,11 @@ final class RaftRpcClient implements RpcClient {
                 endpoint, key -> new Peer(RaftConversions.toAddress(key.toString()), new AtomicLong()));
         RaftMessage message = RaftMessage.encodeMessage((Message) request);
         int sizeBytes = message.body().getLength();
-        long transferMillis = peer.inFlightBytes().addAndGet(sizeBytes) / MIN_BYTES_PER_MILLISECOND;
+        long inFlightBytes = peer.inFlightBytes().addAndGet(sizeBytes);
+        long transferMillis = inFlightBytes / MIN_BYTES_PER_MILLISECOND;
+        var replicationEndpoint = inFlightBytes > COMPRESSION_THRESHOLD_BYTES
+                ? RaftMessage.COMPRESSED_ENDPOINT
+                : RaftMessage.REPLICATION_ENDPOINT;
         long effectiveTimeoutMillis = isReplication
                 ? timeoutMillis + transferMillis
                 : request instanceof RequestVoteRequest ? VOTE_TIMEOUT_MILLIS : RaftNodeOptions.ELECTION_TIMEOUT_MILLIS;
@@ -93,7 +103,7 @@ final class RaftRpcClient implements RpcClient {
         transport
                 .call(
                         peer.address(),
-                        isReplication ? RaftMessage.REPLICATION_ENDPOINT : RaftMessage.ENDPOINT,
+                        isReplication ? replicationEndpoint : RaftMessage.ENDPOINT,
                         message,
                         effectiveTimeoutMillis)
                 .whenComplete((response, failure) -> {
