@@ -22,7 +22,7 @@ class FoldBudgetTest extends ThreeNodeFixture {
                 ", cost = (SELECT count(*) FROM generate_series(d.id, 30000)) WHERE id = 1",
                 ", cost = length(md5(repeat('x', 1000000 * id))) WHERE id = 1",
                 ", cost = length(exp(id * 500.0)::text) WHERE id = 1",
-                " WHERE id = 1 AND repeat('ab', 200 * id) !~ '(a|b){200}'",
+                " WHERE id = 1 AND repeat('ab', 200 * id) !~ '(a|b){200}c'",
                 " WHERE id < 2 AND length(lpad(visits::text, 500000)) > 0"
             })
     void costlyStatementCommitsWithoutBeingFolded(String remainder) throws Exception {
