@@ -18,4 +18,19 @@ Generational Shenandoah was not measured.
 
 TLS, with the JDK's provider, took about a quarter more CPU on average, though the ranges overlap. Its effect on p99 is
 within the noise. At this low rate almost every message is its own TLS record. At 6,000 corrections/s, where
-messages share records, the cost is about an eighth; [the manual](../docs/security.md#cost) has those runs.
+messages share records, the cost is about an eighth.
+
+## TLS at 6,000 corrections/s
+
+TLS on all connections costs `freight` about an eighth more CPU. These are three alternating runs at scale 1 on nine nodes of an otherwise
+idle 32-vCPU machine, with and without `cluster start --secure`. They predate release 0.3.0. Each ran
+`tidemark workload run freight --warmup 30 --duration 15` after a restart of the cluster. All runs verified.
+
+| | Without TLS | With TLS |
+|---|---|---|
+| Busy vCPUs, with the generator | 16.8, 17.5, 18.0 | 17.9, 20.2, 20.5 |
+| Correction p50, ms | 3.2, 3.3, 3.5 | 3.2, 4.3, 4.4 |
+| Correction p99, ms | 9.4, 11.9, 12.4 | 9.5, 17.4, 13.8 |
+| Correction p99 during the sweep, ms | 29, 24, 27 | 51, 27, 31 |
+| Hold writers' p99 during the sweep, ms | 237, 52, 115 | 1,851, 173, 195 |
+| Sweep, s | 4.1, 3.2, 4.1 | 4.1, 4.2, 4.2 |

@@ -94,3 +94,33 @@ cursor hedges after 100 ms and abandons nothing. During an election it is then a
 
 A replica can apply an entry before its own disk has it, while the disk still holds an overwritten entry at that index.
 The feed therefore records the applied term of each run of indexes and checks disk reads against it.
+
+## Figures before release 0.3.0
+
+Three replica processes and four cursors on loopback, one shared 32-core virtual machine, JDK 25 with ZGC, and
+`fdatasync` taking about 0.13 ms. Each row is one run of 4 s on an idle machine. At a load average near 80, the
+first row was 2.4 / 13 ms, and the chunks of the last row reached only 104 MB/s.
+
+| Load | Commit, p50 / p99 ms | Proposal to cursor, p50 / p99 ms |
+|---|---|---|
+| 4 KB, one in flight | 1.0 / 1.7 | 1.3 / 2.1 |
+| 1 KB, 10,000 per second | 1.0 / 2.0 | 1.2 / 3.0 |
+| 32 KB, 98 MB/s | 1.6 / 9.0 | 2.0 / 11 |
+| 32 KB, 16 in flight: 163 MB/s | 2.7 / 7.9 | 3.6 / 9.3 |
+| 1 KB beside 300 MB/s of 128 KB entries | 2.2 / 17 | 2.9 / 11, over both sizes |
+
+A client gets a read timestamp in 0.42 ms at p50 and 0.83 ms at p99.
+
+| The leader is | Longest silence at a cursor over 11 faults, median / worst ms |
+|---|---|
+| killed | 346 / 740 |
+| paused | 555 / 897 |
+| stopped in an orderly way | 148 / 259 |
+
+The failover runs had a load average of 70 to 190. To repeat the measurements:
+
+```sh
+bin/maven -pl log -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath.txt
+java -Xmx2g -XX:+UseZGC -cp "log/target/classes:log/target/test-classes:$(cat log/target/classpath.txt)" \
+  dev.tidemark.log.benchmark.LogBenchmark "$(mktemp -d)" 22000 latency throughput sweep read failover
+```
