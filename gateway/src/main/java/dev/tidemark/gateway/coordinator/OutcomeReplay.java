@@ -31,6 +31,9 @@ public final class OutcomeReplay {
     /** For each answered statement that the client has not rolled back, its output index, or -1 if it was undone. */
     private final List<Integer> answeredIndexes = new ArrayList<>();
 
+    /** The error that the client received in place of the result of a committed statement. */
+    private @Nullable SqlError unansweredError;
+
     /** Throws TM003 if the outcome has no signature to compare with, and the retention of the release that wrote it has passed. */
     public OutcomeReplay(Outcome outcome, OutcomeHorizon horizon) {
         this.outcome = outcome;
@@ -64,6 +67,29 @@ public final class OutcomeReplay {
     /** Compares only the writes that took effect, for a caller that has already answered the others. */
     void skipUndoneWrites() {
         undoneIndex = undoneWrites.size();
+    }
+
+    /**
+     * Returns the recorded result of the next statement. After a TM001 the client may roll back to a savepoint and continue,
+     * which repeats the first submission only if that undid the statement too. Otherwise all later calls throw the same error.
+     */
+    StatementResult answerStatement(Statement statement, LiveStatement planned) {
+        throwIfUnanswered();
+        StatementOutput output = replayStatement(statement, planned);
+        try {
+            return createResult(planned, output);
+        } catch (SqlException e) {
+            if (answeredIndexes.removeLast() >= 0) {
+                unansweredError = e.getError();
+            }
+            throw e;
+        }
+    }
+
+    private void throwIfUnanswered() {
+        if (unansweredError != null) {
+            throw unansweredError.toException();
+        }
     }
 
     /** Returns the recorded output of the next statement, or throws the error that it had. */
@@ -115,6 +141,7 @@ public final class OutcomeReplay {
 
     /** Throws unless the answered statements are exactly the writes that took effect. */
     void checkComplete() {
+        throwIfUnanswered();
         if (answeredIndexes.contains(-1)
                 || !outcome.outputs().subList(outputIndex, outcome.outputs().size()).stream()
                         .allMatch(StatementOutput::isQuery)) {

@@ -77,15 +77,18 @@ final class ResubmittableTransaction implements Transaction {
             sent.addWrite(statement, result.rowCount());
             return result;
         } catch (SqlException e) {
-            // The digest of a COPY would wait for the rest of its data.
-            if (requestId != null
-                    && statement.input() == null
-                    && !e.getState().isRetryable()
-                    && !cancellation.isCancelled()) {
+            if (requestId != null && isReplayable(statement, e.getState()) && !cancellation.isCancelled()) {
                 sent.addFailedWrite(statement, e.getError());
             }
             throw e;
         }
+    }
+
+    /** The digest of a COPY receives the rest of its data, which follows an invalid row but not a CopyFail. */
+    private static boolean isReplayable(Statement failed, SqlState errorState) {
+        return failed.input() == null
+                ? !errorState.isRetryable()
+                : errorState.getCode().startsWith("22") || errorState.getCode().startsWith("23");
     }
 
     /** Reads at the snapshot, so the writes either are replayed or meet no row of another submission. */
@@ -107,7 +110,7 @@ final class ResubmittableTransaction implements Transaction {
             }
             planned = LiveStatement.createFailed(e.getError());
         }
-        return current.createResult(planned, current.replayStatement(statement, planned));
+        return current.answerStatement(statement, planned);
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Resubmissions and look-ups within the retention. Each test runs with a timed and with a permanent id. */
@@ -194,6 +195,58 @@ class RequestIdTest extends ProtocolFixture {
                         .map(observer::runQuery))
                 .endsWith("E(TM002) Z(I)");
         assertThat(readTable()).isEqualTo("0=0 1=0 2=0 4=0");
+    }
+
+    /** The valid rows after the invalid one exceed what a COPY receives before it runs. */
+    @ParameterizedTest
+    @CsvSource({"0, 23505, 0", "x, 22P02, 0", "x, 22P02, 100"})
+    void copyThatFailedInSavepointReturnsItsErrorAgain(String key, String sqlState, int chunkCount) {
+        id = "failed-copy-" + key + chunkCount;
+        for (WireClient session : List.of(client, observer)) {
+            beginBlock(session);
+            session.runQuery("SAVEPOINT a");
+            session.addMessage('Q', "COPY t FROM STDIN").addCopyData(key + "\t0\n");
+            for (int chunk = 0; chunk < chunkCount; chunk++) {
+                session.addCopyData("9\t0\n".repeat(16_000));
+            }
+            assertThat(session.addMessage('c').send().readUntilReady()).endsWith("E(" + sqlState + ") Z(E)");
+            assertThat(session.runQuery("ROLLBACK TO a; " + formatInsert(1) + "; COMMIT"))
+                    .endsWith("C(COMMIT) Z(I)");
+        }
+        assertThat(readTable()).isEqualTo("0=0 1=0");
+    }
+
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void blockContinuesAfterAnUndoneWriteWhoseRowsAreNotRetained(String requestId) {
+        id = requestId;
+        for (WireClient session : List.of(client, observer)) {
+            beginBlock(session);
+            session.runQuery("SAVEPOINT a");
+            assertThat(session.runQuery(formatInsert(1) + " RETURNING v"))
+                    .endsWith(session == client ? "C(INSERT 0 1) Z(T)" : "E(TM001) Z(E)");
+            session.runQuery("ROLLBACK TO a");
+            session.runQuery(formatInsert(2));
+            assertThat(session.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        }
+        assertThat(readTable()).isEqualTo("0=0 2=0");
+    }
+
+    /** A successful COMMIT would tell the client that the write which it rolled back is not stored. */
+    @ParameterizedTest
+    @MethodSource("createIds")
+    void savepointCannotHideThatWriteIsCommitted(String requestId) {
+        id = requestId;
+        String insert = "INSERT INTO t SELECT n, 0 FROM generate_series(1, 20000) AS n RETURNING v";
+        beginBlock(client);
+        client.runQuery(insert);
+        assertThat(client.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+
+        beginBlock(observer);
+        observer.runQuery("SET LOCAL tidemark.pipeline_mode = 'atomic'; SAVEPOINT a");
+        assertThat(observer.runQuery(insert)).endsWith("E(TM001) Z(E)");
+        observer.runQuery("ROLLBACK TO a");
+        assertThat(observer.runQuery("COMMIT")).isEqualTo("E(TM001) Z(I)");
     }
 
     @ParameterizedTest
