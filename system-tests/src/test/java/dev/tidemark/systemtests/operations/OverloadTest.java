@@ -47,6 +47,7 @@ class OverloadTest {
     private static final int UPDATED_ROW_COUNT = 2_000;
     private static final int TRANSACTION_ROW_COUNT = 3_000;
     private static final int DOCUMENT_COUNT = Math.min(60, scale(120));
+    private static final int LOGIN_COUNT = Math.min(200, scale(1_500));
     private static final int MAX_START_DELAY_MILLIS = 3_000;
     private static final int STATEMENT_TIMEOUT_SECONDS = (int) Math.clamp(40 * SCALE, 10, 120);
 
@@ -157,6 +158,7 @@ class OverloadTest {
                                 connection,
                                 "UPDATE loads SET version = version + 1 WHERE id >= %d AND id < %d"
                                         .formatted(index * UPDATED_ROW_COUNT, (index + 1) * UPDATED_ROW_COUNT)))),
+                new Load("login", LOGIN_COUNT, (_, _) -> cluster.connect(1).close()),
                 createQueryLoad("wide scan", scale(32), "SELECT * FROM documents", DOCUMENT_COUNT),
                 createQueryLoad("wide sort", scale(4), "SELECT * FROM documents ORDER BY md5(body)", DOCUMENT_COUNT),
                 createQueryLoad(
@@ -218,7 +220,7 @@ class OverloadTest {
                         .isEqualTo(expectedRowCount));
     }
 
-    /** Opens all connections, and returns the work of each. */
+    /** Opens a connection for each session, and returns its work. The load {@code login} connects again during the overload. */
     private List<Callable<Boolean>> openSessions() throws SQLException {
         List<Callable<Boolean>> sessions = new ArrayList<>();
         for (Load load : listLoads()) {

@@ -76,12 +76,18 @@ record Operation(Kind kind, List<Transaction> transactions) {
 
     /** A resubmission cannot return the rows of a staged write, of one that a savepoint undid, or of a dropped column. */
     boolean mayHaveUnrecordedResults() {
-        List<String> texts = getStatements().stream().map(Sql::text).toList();
-        boolean hasRollback = texts.stream().anyMatch(text -> text.startsWith("ROLLBACK TO"));
-        return texts.stream()
-                .anyMatch(text -> text.endsWith(SWEEP_RETURNING_CLAUSE)
-                        || (hasRollback && text.contains(" RETURNING "))
-                        || ALTERED_COLUMN_RETURNING.matcher(text).find());
+        boolean returnsRowsAfterSavepoint = false;
+        for (Sql statement : getStatements()) {
+            String text = statement.text();
+            if (text.endsWith(SWEEP_RETURNING_CLAUSE)
+                    || ALTERED_COLUMN_RETURNING.matcher(text).find()
+                    || (returnsRowsAfterSavepoint && text.startsWith("ROLLBACK TO"))) {
+                return true;
+            }
+            returnsRowsAfterSavepoint =
+                    text.contains(" RETURNING ") || (returnsRowsAfterSavepoint && !text.startsWith("SAVEPOINT"));
+        }
+        return false;
     }
 
     Operation replaceStatements(int transactionIndex, List<Sql> statements) {

@@ -142,7 +142,9 @@ final class Subscriber implements AutoCloseable {
             boolean mayHaveExpired = run.mayHaveElapsed(run.options().historyRetention(), progressServingTime);
             boolean isPermanent = ErrorClass.classifyError(error) == ErrorClass.PERMANENT;
             // Without AS OF, the starting timestamp can be past the UP TO that was drawn.
-            boolean isEmptyRange = progressTimestamp == 0 && "22023".equals(error.getSQLState());
+            boolean isEmptyRange = progressTimestamp == 0
+                    && "22023".equals(error.getSQLState())
+                    && String.valueOf(error.getMessage()).contains("UP TO timestamp");
             if (isPermanent && !isEmptyRange && !(mayHaveExpired && "72000".equals(error.getSQLState()))) {
                 reportViolation(
                         "progress at %d, at most %s of serving time ago, and then %s",
