@@ -109,7 +109,8 @@ class RandomStatementTest extends ThreeNodeFixture {
 
     private void compareText(String text, boolean isOrdered) {
         StatementOutcome expected = StatementOutcome.execute(databases.getPostgres(), text, isOrdered);
-        if ("0A000".equals(expected.sqlState()) || "42803".equals(expected.sqlState())) {
+        if ("0A000".equals(expected.sqlState())
+                || String.valueOf(expected.message()).contains("subquery uses ungrouped column")) {
             // PostgreSQL cannot plan some full joins, and does not find a grouped expression in a subquery.
             return;
         }
