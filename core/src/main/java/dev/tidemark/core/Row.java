@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ public final class Row {
 
     public @Nullable Object get(int index) {
         return getValues()[index];
+    }
+
+    /** Returns a row that agrees with this one in {@code columns}, without decoding the others. */
+    public Row decodeColumns(BitSet columns) {
+        return values != null || columns.isEmpty() ? this : of(ValueCodec.decodeColumns(getEncoded(), columns));
     }
 
     /** Returns the integer at {@code index}, which must not be NULL. */

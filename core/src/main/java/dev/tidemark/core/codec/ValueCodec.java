@@ -6,6 +6,7 @@ import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Row;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.BitSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,20 @@ public final class ValueCodec {
         @Nullable Object[] values = new Object[reader.readCount()];
         for (int index = 0; index < values.length; index++) {
             values[index] = readValue(reader);
+        }
+        return values;
+    }
+
+    /** Returns the values of an encoded row up to the last of {@code columns}, with null for those that are not among them. */
+    public static @Nullable Object[] decodeColumns(byte[] encoded, BitSet columns) {
+        ByteReader reader = new ByteReader(encoded);
+        @Nullable Object[] values = new Object[Math.min(reader.readCount(), columns.length())];
+        for (int index = 0; index < values.length; index++) {
+            if (columns.get(index)) {
+                values[index] = readValue(reader);
+            } else {
+                skipValue(reader);
+            }
         }
         return values;
     }

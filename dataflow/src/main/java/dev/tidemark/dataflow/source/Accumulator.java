@@ -11,11 +11,12 @@ import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Accumulation;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -48,11 +49,9 @@ public final class Accumulator {
     private final Object[] keyValues;
     private final @Nullable Object[] sumValues;
 
-    /** A view of {@link #keyValues}. */
-    private final List<Object> currentKey;
-
     /** The order of insertion keeps the locality of the input, for the look-ups and sorts that follow. */
-    private final Map<List<Object>, AccumulatedGroup> groups = new LinkedHashMap<>();
+    private final Map<Object[], AccumulatedGroup> groups =
+            new Object2ObjectLinkedOpenCustomHashMap<>(ObjectArrays.HASH_STRATEGY);
 
     private @Nullable SqlError rowError;
     private long valueBytes;
@@ -79,7 +78,7 @@ public final class Accumulator {
         isComputed = Booleans.toArray(Lists.transform(accumulation.keys(), key -> Expressions.findColumn(key) < 0));
         sums = ExpressionCompiler.compileAll(accumulation.sums());
         keyValues = new Object[keys.length];
-        currentKey = Arrays.asList(keyValues);
+
         sumValues = new Object[sums.length];
     }
 
@@ -163,17 +162,17 @@ public final class Accumulator {
     /** Returns the non-zero additive rows, each with a diff of 1, and resets the accumulator. */
     public List<Update> drain() {
         List<Update> result = new ArrayList<>(groups.size());
-        groups.forEach((key, group) -> group.appendRows(key.toArray(), result));
+        groups.forEach((key, group) -> group.appendRows(key, result));
         groups.clear();
         valueBytes = 0;
         return result;
     }
 
     private AccumulatedGroup getGroup() {
-        AccumulatedGroup group = groups.get(currentKey);
+        AccumulatedGroup group = groups.get(keyValues);
         if (group == null) {
             group = new AccumulatedGroup(sums.length, extremes.length);
-            groups.put(Arrays.asList(keyValues.clone()), group);
+            groups.put(keyValues.clone(), group);
             for (Object value : keyValues) {
                 valueBytes += Row.estimateValueBytes(value);
             }

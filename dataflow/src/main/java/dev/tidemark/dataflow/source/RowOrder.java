@@ -48,6 +48,9 @@ public final class RowOrder implements Comparator<Row> {
 
     /** Compares two non-null values in SQL order, and equal ones, such as {@code 1.0} and {@code 1.00}, by their encoding. */
     public static int compareRepresentations(Object left, Object right) {
+        if (left instanceof Long number) {
+            return Long.compare(number, (Long) right);
+        }
         int comparison = Values.compare(left, right);
         return comparison != 0 || left.equals(right)
                 ? comparison

@@ -10,9 +10,11 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.TopRowBuffer;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.view.LinearPlan;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class Page {
     private final List<Long> timestamps = new ArrayList<>();
     private @Nullable RowSelector storedSelector;
     private @Nullable Accumulator accumulator;
+    private BitSet accumulatedColumns = new BitSet(0);
     private long accumulatorTimestamp;
     private @Nullable TopRowBuffer topRows;
     private long byteCount;
@@ -146,8 +149,9 @@ final class Page {
         }
         if (accumulator == null) {
             accumulator = new Accumulator(reduction);
+            accumulatedColumns = ColumnSets.collectIds(reduction.accumulation().listExpressions());
         }
-        accumulator.add(row, diff);
+        accumulator.add(row.decodeColumns(accumulatedColumns), diff);
     }
 
     private void drainAccumulator() {
