@@ -32,7 +32,7 @@ public final class LiveTransaction implements AutoCloseable {
     private final ChangeRouter router;
     private final boolean mustStaySmall;
     private final KeyChecker keys;
-    private final StreamedQueries streamedQueries = new StreamedQueries();
+    private final StreamedQueries streamedQueries;
 
     private Catalog catalog;
     private long timestamp;
@@ -60,6 +60,7 @@ public final class LiveTransaction implements AutoCloseable {
         this.mustStaySmall = mustStaySmall;
         source = new RecordingSource(host, this::getCatalog, workingSet, timestamp, mustStaySmall);
         router = new ChangeRouter(statements, host, mustStaySmall);
+        streamedQueries = new StreamedQueries(host.getDataflowLimits().memory());
         keys = new KeyChecker(source, this::getCatalog);
     }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
@@ -15,15 +16,23 @@ final class StreamedQueries {
     private static final int QUERY_OVERHEAD_BYTES = 1024;
 
     private final List<StreamedQuery> queries = new ArrayList<>(0);
+    private final MemoryContext memory;
     private long retainedBytes;
     private long validatedTimestamp;
     /** The changes of each statement at {@link #validatedTimestamp}, while the transaction is at a later one. */
     private @Nullable List<List<TableChanges>> validatedChanges;
 
+    /** A query for which {@code memory} has no room retains only its reads. */
+    StreamedQueries(MemoryContext memory) {
+        this.memory = memory;
+    }
+
     /** Adds a query that sees {@code statementCount} statements. Without {@code plan}, its reads must not change at all. */
     StreamedQuery add(int statementCount, @Nullable ExecutablePlan plan, StatementContext context) {
-        retainedBytes += QUERY_OVERHEAD_BYTES + context.parameters().getEncoded().length;
-        if (plan != null && retainedBytes <= MAX_RETAINED_BYTES) {
+        long queryBytes = QUERY_OVERHEAD_BYTES + context.parameters().getEncoded().length;
+        retainedBytes += queryBytes;
+        if (plan != null && retainedBytes <= MAX_RETAINED_BYTES && memory.hasRoomFor(queryBytes)) {
+            memory.addBytes(queryBytes);
             queries.add(new StreamedQuery(statementCount, plan, context));
         } else if (queries.isEmpty()
                 || queries.getLast().hasPlan()
