@@ -45,3 +45,13 @@ No node stopped and no point write failed, but most logins exceeded the driver's
 
 The second run failed a point write with 53000, though not for memory: 13,000 large writes queued ahead of it for the same 1,024 permits.
 Statements that only access rows by primary key now have permits of their own.
+
+## Results
+
+Three nodes with heaps of 1 GiB on four cores of a machine whose load average was 55 to 145; one run each. The durations mean little.
+
+| Load | Outcome |
+|---|---|
+| 300 sessions that each update 2,000 rows by index | All 300 commit; no point write beside them fails |
+| One INSERT of 600 rows of 1 MiB; 16 scans of 60 rows of 3.5 MB | All complete |
+| `OverloadTest` at scale 10: 10,000 open transactions, 800 stalled clients, 4,000 large statements | No node stops. None of 29,004 point writes fails; the slowest takes 18 s on the flooded gateway and 5 s on the others. All but 11 large statements are refused or time out, and each kind completes alone afterwards |

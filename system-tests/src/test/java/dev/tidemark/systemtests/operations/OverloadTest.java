@@ -66,7 +66,12 @@ class OverloadTest {
         void run(Connection connection, int sessionIndex) throws SQLException, IOException;
     }
 
-    private record Load(String name, int sessionCount, Action action) {}
+    /** Only a query has a timeout. One that fires during a commit would leave the outcome of a write unknown. */
+    private record Load(String name, int sessionCount, boolean hasTimeout, Action action) {
+        Load(String name, int sessionCount, Action action) {
+            this(name, sessionCount, false, action);
+        }
+    }
 
     private static int scale(int count) {
         return (int) Math.max(1, count * SCALE);
@@ -212,6 +217,7 @@ class OverloadTest {
         return new Load(
                 name,
                 sessionCount,
+                true,
                 (connection, _) -> assertThat(connection
                                 .unwrap(PGConnection.class)
                                 .getCopyAPI()
@@ -264,7 +270,9 @@ class OverloadTest {
     private boolean runSession(Load load, Connection connection, int sessionIndex) throws SQLException, IOException {
         String outcome = "completed";
         try (connection) {
-            executeAll(connection, "SET statement_timeout = '" + STATEMENT_TIMEOUT_SECONDS + "s'");
+            executeAll(
+                    connection,
+                    "SET statement_timeout = '" + (load.hasTimeout() ? STATEMENT_TIMEOUT_SECONDS : 0) + "s'");
             load.action().run(connection, sessionIndex);
         } catch (SQLException e) {
             outcome = String.valueOf(e.getSQLState());
