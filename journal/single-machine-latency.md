@@ -80,7 +80,63 @@ and the stalls coincided with large merges on the shared disk. Merges are now pa
 - **Prepared point reads through JDBC reach 0.9 times PostgreSQL's rate**, and the three other clients 1.04 to 1.4 times. That row ran first after the start, and
   its three runs rose from 255,000 to 307,000/s, so the JIT may not have finished. It was not profiled.
 
+## Fewer hand-offs per entry: tried, and not adopted
+
+We expected most of the CPU time to follow the number of log entries. The scheduler's statistics of each thread say otherwise. These runs
+had nine nodes on an otherwise idle machine with 32 vCPUs, the rates of scale 1 and the tables of scale 0.1; all verified. One clean
+window of the unchanged code, at 1,550 entries/s and 12,300 requests/s:
+
+| Threads | vCPUs | Schedulings per second |
+|---|---|---|
+| Event loops of the gateways and workers: sessions and reads | 5.1 | 28,000 |
+| The generator's carriers and poller | 2.2 | 29,400 |
+| Checkpoints, merges and scans | 1.6 | 3,300 |
+| Apply threads, with the reads that they release | 1.6 | 7,600 |
+| Event loops of the log replicas: commits and read timestamps | 1.2 | 21,400 |
+| JRaft's threads, the replication loops and the sequencer | 1.5 | 26,200 |
+| Feed loops on both sides | 1.0 | 11,200 |
+| All threads | 15.3 | 137,000 |
+
+Only the last two groups, 2.5 vCPUs, exist because of entries alone, so no change to them can reach a total of 8. Temporary switches changed one
+parameter every 4 or 5 s within a run, and every other run reversed their order. Such short windows differ by about 1 vCPU through merges alone,
+and a thread that ended during the sampling spoiled some of them.
+
+**A minimum interval between entries.** The four runs with two or three event loops per node; vCPUs are missing where the sampling failed.
+
+| Rule | Entries/s | vCPUs | Correction p50, ms | Median of each second's p99, ms |
+|---|---|---|---|---|
+| Two entries in flight (the default) | 1,530 to 1,730 | 14.7, 15.1, 15.3, 13.3 | 3.7, 3.7, 3.2, 3.0 | 14.1, 10.5, 9.6, 8.4 |
+| One in flight | 930 to 1,210 | 14.7, 13.0, 13.9, 12.1 | 3.6, 3.5, 3.2, 3.1 | 10.7, 9.9, 9.1, 9.1 |
+| Two, at least 1 ms apart | 950 to 1,100 | 12.4, 12.8, 12.3 | 3.4, 3.2, 3.0, 3.2 | 10.0, 10.0, 7.5, 8.9 |
+| Two, at least 2 ms apart | 500 to 610 | 10.9, 11.5, 11.9 | 4.4, 4.1, 3.8, 3.8 | 12.6, 10.9, 8.0, 9.5 |
+
+The default ran first in three of the four, when the JIT was least finished, which exaggerates the differences. An interval of 1 ms looked free, so we built it
+(the commit "Space the log entries of one host by a millisecond under load") and added a closed loop. The host withheld processors in five of
+those six runs, 110 to 610 vCPU seconds in each. The sixth, with 2 s of pgbench per row:
+
+| Rule | `freight`: entries/s | vCPUs of loops, log and apply | Correction p50 / p99, ms | Uniform UPDATEs/s, 32 sessions |
+|---|---|---|---|---|
+| The default | 1,830 | 9.8 | 2.6 / 8.3 | 17,100 |
+| 0.6 ms, unless the log is idle | 1,480 | 10.1 | 2.9 / 10.4 | 15,800 |
+| 1 ms, unless the log is idle | 1,150 | 9.1 | 2.6 / 7.3 | 15,300 |
+| 1 ms always | 870 | 9.0 | 2.9 / 9.6 | 13,900 |
+
+The fifth run's pgbench phase agreed (16,300, 16,100, 15,300 and 13,900). In a closed loop every delay lowers the rate, and that loop is where
+we trail PostgreSQL. A loss of 6 to 11% there outweighs 0.7 vCPUs, so the next commit reverts the interval.
+
+| Other attempt | Result |
+|---|---|
+| Small batches are applied on the feed's event loop | Up to 12,000 fewer schedulings per second. The median moved by -0.4 to +0.3 ms, in favor of whichever ran second. It would also let back pressure block the loop |
+| One event loop per node instead of three | The loops use 2.5 to 2.9 vCPUs instead of 4.1 to 5.1, but the p99 was 11.6 and 12.0 ms against 9.6 and 14.1, and a gateway could use only one core |
+| The leader confirms its term with one follower | 0.2 to 0.3 vCPUs less on the log replicas, and no better latency of reads. It would need hedging for a paused follower |
+| A scheduler slice of 0.1 ms (`sched_setattr`) for the loops, the log and the apply threads | p99 of 6.5 against 7.3 ms in the one clean run, which is within the noise |
+
+A profile of the loops was flat, apart from system calls (17%) and the freezing and thawing of virtual threads (8%). One of the apply thread, on a busy machine, showed
+3% in `LinkedHashMap.clear`: an `Accumulator` kept the capacity of its largest transaction, and cleared all of it after each small one. With a map sized for the
+previous batch, that cost vanished and growth took 0.5% (one profile each). The fastutil map that has since replaced it is trimmed in the same way, which was not profiled.
+
 ## What is left
 
-- Run the sequencer on JRaft's append thread, and complete commits on the thread that receives the acknowledgment. Each removes a wake-up.
-- Deliver the feed less often under load. It would save perhaps 2 vCPUs, and delay reads.
+- The event loops are the largest cost, and it falls by about 40% when one loop does the work of three. Moving sessions to fewer loops while the load is low would keep the peak rate.
+- An interval between entries that applies only while most sessions are idle, so that no closed loop pays for it.
+- Run the sequencer on JRaft's append thread, and complete commits on the thread that receives the acknowledgment. Each removes one wake-up per entry, about 1% of all.

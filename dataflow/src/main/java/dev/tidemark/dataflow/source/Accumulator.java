@@ -11,6 +11,7 @@ import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Accumulation;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ public final class Accumulator {
     private final @Nullable Object[] sumValues;
 
     /** The order of insertion keeps the locality of the input, for the look-ups and sorts that follow. */
-    private final Map<Object[], AccumulatedGroup> groups =
+    private final Object2ObjectLinkedOpenCustomHashMap<Object[], AccumulatedGroup> groups =
             new Object2ObjectLinkedOpenCustomHashMap<>(ObjectArrays.HASH_STRATEGY);
 
     private @Nullable SqlError rowError;
@@ -163,7 +163,10 @@ public final class Accumulator {
     public List<Update> drain() {
         List<Update> result = new ArrayList<>(groups.size());
         groups.forEach((key, group) -> group.appendRows(key, result));
+        int capacity = Math.max(groups.size(), Hash.DEFAULT_INITIAL_SIZE);
         groups.clear();
+        // clear() takes time in proportion to the capacity, which must not stay that of the largest batch so far.
+        groups.trim(capacity);
         valueBytes = 0;
         return result;
     }
