@@ -55,3 +55,10 @@ Three nodes with heaps of 1 GiB on four cores of a machine whose load average wa
 | 300 sessions that each update 2,000 rows by index | All 300 commit; no point write beside them fails |
 | One INSERT of 600 rows of 1 MiB; 16 scans of 60 rows of 3.5 MB | All complete |
 | `OverloadTest` at scale 10: 10,000 open transactions, 800 stalled clients, 4,000 large statements | No node stops. None of 29,004 point writes fails; the slowest takes 18 s on the flooded gateway and 5 s on the others. All but 11 large statements are refused or time out, and each kind completes alone afterwards |
+
+## Copies of a large result row
+
+`OverloadTest` later stopped a node in a run of the whole suite, and again at twice its default scale. Encoding was neither counted nor
+limited: COPY copied a 50 MB value into a builder that doubled for the newline and kept that size, then into a string and into bytes, in
+several sessions at once. Large rows are now encoded under the permits of large evaluations, and the builder is trimmed. We found this by
+reading, without a heap dump; the test then passed at twice and five times its default scale. A node on four cores had not shown it.

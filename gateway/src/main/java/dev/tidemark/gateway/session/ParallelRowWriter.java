@@ -3,6 +3,7 @@ package dev.tidemark.gateway.session;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.gateway.wire.MessageWriter;
+import dev.tidemark.sql.value.ValueMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -43,7 +44,7 @@ final class ParallelRowWriter {
         long sizeBytes = row.estimateHeapBytes();
         if (sizeBytes >= CHUNK_BYTES) {
             finish();
-            encoderFactory.apply(writer).accept(row);
+            ValueMeter.encodeRow(row, encoderFactory.apply(writer));
             writer.getOutput().flushIfFull(cancellation);
             return;
         }

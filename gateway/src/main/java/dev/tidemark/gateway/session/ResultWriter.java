@@ -22,6 +22,7 @@ import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
 import dev.tidemark.sql.value.ValueFormats;
+import dev.tidemark.sql.value.ValueMeter;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
@@ -170,7 +171,7 @@ final class ResultWriter {
             if (parallelWriter != null) {
                 parallelWriter.writeRow(row);
             } else {
-                encoder.accept(row);
+                ValueMeter.encodeRow(row, encoder);
                 output.flushIfFull(cancellation);
             }
         }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the text and CSV formats. */
 final class DelimitedCopyWriter implements CopyWriter {
+    private static final int MAX_RETAINED_CAPACITY = 64 << 10;
+
     private final CopyOptions options;
     private final List<String> columnNames;
     private final List<SqlType> types;
@@ -65,12 +67,19 @@ final class DelimitedCopyWriter implements CopyWriter {
     private byte[] finishLine() {
         byte[] bytes = line.append('\n').toString().getBytes(StandardCharsets.UTF_8);
         line.setLength(0);
+        if (line.capacity() > MAX_RETAINED_CAPACITY) {
+            line.trimToSize();
+        }
         return bytes;
     }
 
     private void appendField(int column, @Nullable String text, boolean isQuotingForced) {
         if (column > 0) {
             line.append((char) options.delimiter());
+        }
+        if (text != null && text.length() > MAX_RETAINED_CAPACITY) {
+            // A builder that the text fills exactly would double for the next character.
+            line.ensureCapacity(line.length() + text.length() + MAX_RETAINED_CAPACITY);
         }
         if (text == null) {
             line.append(options.nullText());

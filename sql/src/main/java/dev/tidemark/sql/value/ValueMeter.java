@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.WorkBudget;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ public final class ValueMeter {
 
     /** A shared thread gives up before it computes a large value, and so before it would wait for a permit. */
     private static final int BYTES_PER_STEP = 8;
+
+    /** A value is copied as text, into a line and as bytes. */
+    private static final int ENCODING_COPY_COUNT = 3;
 
     private static final long LARGE_BYTES = 1 << 20;
     private static final long HUGE_BYTES = 16 << 20;
@@ -62,6 +66,23 @@ public final class ValueMeter {
                 meter.reset();
             }
         }
+    }
+
+    /** Passes {@code row} to {@code encoder}, which copies it and must not block. Large rows are copied a few at a time. */
+    public static void encodeRow(Row row, Consumer<Row> encoder) {
+        long rowBytes = row.estimateHeapBytes();
+        if (rowBytes < LARGE_BYTES) {
+            encoder.accept(row);
+            return;
+        }
+        evaluate(
+                (_, _) -> {
+                    reserveBytes(Math.min(ENCODING_COPY_COUNT * rowBytes, Limits.MAX_EVALUATION_BYTES));
+                    encoder.accept(row);
+                    return true;
+                },
+                row,
+                encoder);
     }
 
     /** Announces that the current function is about to allocate a value of {@code byteCount} bytes, or has grown one to that. */
