@@ -1,7 +1,8 @@
 # Full scale on separate machines
 
 The goal was `freight` on 300 million shipments and 300 million events, with 400,000 events/s, at 6,000 and then 60,000
-corrections/s. [The manual](../docs/performance-full-scale.md) has the setup and the current figures. Unless stated otherwise, each figure here comes
+corrections/s. [The last section](#the-figures-of-020) has the setup and the figures that the manual of 0.2.0 gave, and
+[separate-machines.md](separate-machines.md) the work after it. Unless stated otherwise, each figure here comes
 from one run, on virtual machines whose speeds vary by up to a factor of 2. Their network runs through tunnels that use the
 machines' own cores, with a round trip of at least 3 ms.
 
@@ -163,3 +164,139 @@ beyond their merges. The soak had to start before the last changes to merging an
 - Entries in flight, as above.
 - The leader feeds 6 of the 24 workers, which is about a quarter of what it sends. Feeding none would relieve its tunnel, at the cost of lag on those workers and load on the followers. Not tried.
 - A restarted worker had tens of thousands of major page faults although its files fit in memory, and look-ups then left the event loops: their pool used 0.3 to 0.7 cores per worker. The cause was not found.
+
+## The figures of 0.2.0
+
+### The machines
+
+They are AMD EPYC virtual machines with 4 GiB per core, and TLS is on every connection.
+
+- The network runs through one tunnel thread per machine, on the machine's own cores. An idle round trip takes 1.5 to 3.5 ms, and one to a busy leader 6 to 9 ms.
+  A correction needs four, so **the target p99 of 10 ms cannot be met on this network**.
+- The hosts are shared. A worker lost 0.7 of its 8 cores to steal on average, and up to 2.9. The log replicas and the generator of the full-scale runs were chosen for low steal;
+  with other leaders, the median latency was up to five times as high and ingest fell behind.
+- Heaps are fixed, with `-XX:+AlwaysPreTouch` and `-XX:+UseTransparentHugePages` (`shmem_enabled=advise`), because these machines provide untouched memory slowly.
+
+### Full scale
+
+24 gateways and workers, 3 log replicas and 1 generator have 8 cores each. Nodes have heaps of 8 GiB, and there are 48 partitions with 3 replicas.
+
+```sh
+bin/tidemark workload init freight --url "$URL" --scale 10 --load-sessions 48
+bin/tidemark workload run freight --url "$URL" --ingest-rate 400000 --warmup 40 --duration 40 \
+  --hold-interval 100 --after-sweep 65 --latency-csv latency.csv
+```
+
+The load of 610 million rows with indexes and views took 421 s, or 1.45 million rows/s (one run, commit ec04ada). A worker then holds 4.5 GiB of files.
+
+#### 6,000 corrections per second
+
+Each run also has 400,000 events/s, expiry, 6,000 reads/s, 100 pipelines/s and three views, and each verified. Latencies are p50 / p99 / max in ms.
+
+| | 2,500 sessions, run 1 | 2,500 sessions, run 2 | 10,000 sessions | Target |
+|---|---|---|---|---|
+| Correction, steady | 37 / 98 / 221 | 34 / 77 / 240 | 48 / 117 / 283 | p99 10 |
+| Correction, during the sweep | 43 / 98 / 222 | 31 / 79 / 116 | 48 / 110 / 194 | p99 20, max 250 |
+| Update of a hold, 600/s, during the sweep | 40 / 116 / 229 | 30 / 84 / 113 | 46 / 116 / 184 | p99 20, max 250 |
+| Read by key, steady | 35 / 95 / 243 | 34 / 77 / 215 | 46 / 116 / 283 | |
+| Read of a view, steady | 45 / 115 / 268 | 41 / 94 / 248 | 60 / 156 / 285 | |
+| Ingest of 200 events, steady | 83 / 191 / 383 | 78 / 157 / 330 | 108 / 240 / 379 | |
+| Sweep of 5 million holds | 5.5 s | 6.9 s | 8.3 s | 5 s |
+
+Run 1 is at commit 5465925 and the others at abd1ff8, with shorter phases. Expiry keeps the table at its size, but with less than one DELETE per second instead of four, each correspondingly larger.
+
+Run 1 ended with a SIGKILL of the leader, and 22 s later of a gateway and worker. After each, corrections waited up to 1.2 s. None failed, and 121 unknown outcomes were looked up.
+
+![Correction latency through a sweep and two failures](full-scale-latency.svg)
+
+#### 60,000 corrections per second
+
+One generator saturates its tunnel with the load above. It therefore adds only pipelines, up to 1,000/s, and pgbench on each gateway's machine offers 54,000 further corrections and 54,000 further reads per second,
+with the same statements and distribution. That makes 10,000 writing and 7,500 reading sessions. **The results of pgbench are not checked**, and its UPDATEs leave `version` alone so that the generator's checks hold; those passed in both runs.
+
+| Commit abd1ff8 | Run 1 | Run 2 |
+|---|---|---|
+| Corrections committed per second | 59,700 | 60,000 |
+| Reads per second | 58,200 | 58,600 |
+| Events per second, of 400,000 offered | 274,000 | 259,000 |
+| The generator's corrections, steady, ms | 94 / 279 / 565 | 105 / 268 / 479 |
+| The same during the sweep | 97 / 311 / 721 | 104 / 272 / 479 |
+| Update of a hold during the sweep, with the writer's backlog | 235 / 12,780 / 18,219 | 219 / 6,685 / 8,126 |
+| Sweep | 17.4 s | 10.0 s |
+| Sequencer thread busy | 64% | 79% |
+| A worker's machine busy, with pgbench | 5.5 cores | 5.5 cores |
+| The leader receives / sends, MB/s | 85 / 167 | 84 / 164 |
+
+Run 2 ended with a SIGKILL of the leader, and 25 s later of a gateway and worker. The generator's corrections waited up to 1.9 s after the first and 0.7 s after the second, and none failed.
+The new leader's machine was slower, and committed only 31,000 to 47,000 corrections/s for the rest of the run.
+
+#### The limit
+
+| Resource | Use at 6,000/s | Use at 60,000/s | Most that was seen |
+|---|---|---|---|
+| Leader's tunnel, both directions | 175 MB/s, 30,000 packets/s | 250 MB/s, 40,000 packets/s | 294 MB/s in a bulk load; 90 MB/s with one core of steal |
+| Generator's tunnel | 58,000 packets/s | 63,000 packets/s | About 70,000 packets/s |
+| Log commit | 9 ms | 10 to 13 ms | |
+
+The whole target would take about 300 MB/s through the leader, which sends each entry to two followers and feeds a quarter of the workers. Both tunnels are near their limit, so requests queue in them.
+Ingest is the first to fall behind, because its 320 sessions need a batch to take less than 160 ms.
+
+### Throughput by number of workers
+
+Workers have 4 cores and are also gateways. Each machine runs pgbench against its own gateway, with 512 sessions and prepared statements, on uniform keys of a table of 30 million rows.
+The three log replicas have 4 cores for 3 and 6 workers, and 8 for more. A figure is the median and the range of three runs of 7 s (commit ec04ada with call batching). The sum of the updated
+column matched the acknowledged UPDATEs at every size; the results of the reads were not checked.
+
+| Workers | Point UPDATEs/s | Of linear | Point reads/s | Of linear | Sequencer thread busy |
+|---|---|---|---|---|---|
+| 3 | 59,000 (53,000 to 65,000) | | 62,000 (45,000 to 71,000) | | 19% |
+| 6 | 68,000 (61,000 to 74,000) | 58% | 108,000 (99,000 to 116,000) | 87% | 22% |
+| 12 | 120,000 (120,000 to 131,000) | 51% | 169,000 (167,000 to 175,000) | 68% | 39% |
+| 24 | 214,000 (197,000 to 220,000) | 45% | 294,000 (293,000 to 308,000) | 59% | 63% |
+
+**This misses the goal of 80% of linear.** Three workers hold every partition and read locally; with more, most reads cross the tunnels, which doubles the CPU time per statement.
+From 6 to 24 workers, UPDATEs reach 78% of linear and reads 68%. The workers' machines are about equally busy at every size, and the leader's is not full, so the log is not yet the limit. The leaders of the 6 and the 12 lost much time to steal.
+At 24 workers the leader receives 62 MB/s and sends 108 MB/s, and an entry commits in 8 ms. By extrapolation, its [sequencer thread](../docs/sequencer.md) is full at 330,000 UPDATEs/s.
+
+### One hour of load
+
+Three gateways and workers (8 cores, 8 GiB heaps) and three log replicas (4 cores, 3 GiB heaps) ran `freight` at scale 0.5 for 59.5 minutes, and it verified: 3,000 corrections/s, 20,000 events/s,
+expiry, and 15 sweeps of 2.5 million rows. Outcomes had the default retention of 600 s. This is one run, at commit 81659bb, before staging and merges were paced.
+
+```sh
+bin/tidemark workload run freight --url "$URL" --scale 0.5 --warmup 30 --duration 150 --sweeps 15 --after-sweep 215 --hold-interval 100
+```
+
+Each node was sampled every 20 s, and collected its whole heap every minute (`-XX:ZCollectionIntervalMajor=60`). Ranges cover all samples of three nodes.
+
+| | Minutes 10 to 20 | 30 to 40 | 50 to 60 |
+|---|---|---|---|
+| Worker: heap after collection, MiB | 442 to 1,318 | 414 to 1,404 | 442 to 1,352 |
+| Worker: resident memory, with the heap and mapped files, GiB | 9.9 to 10.4 | 9.9 to 10.4 | 10.1 to 10.4 |
+| Worker: open files | 639 to 643 | 639 to 642 | 639 to 643 |
+| Worker: disk, GB | 2.9 to 3.8 | 3.3 to 3.9 | 3.6 to 4.2 |
+| Of that, the two tables that only grow, MB | 109 to 224 | 351 to 468 | 592 to 710 |
+| Of that, outcomes, MB | 128 to 210 | 152 to 199 | 156 to 208 |
+| Log replica: heap after collection, MiB | 138 to 502 | 140 to 498 | 130 to 644 |
+| Log replica: resident memory, GiB | 3.2 to 3.3 | 3.2 to 3.3 | 3.2 to 3.3 |
+| Log replica: retained log, MB | 75 to 293 | 72 to 288 | 81 to 306 |
+| Correction p50 / p99 of the median second, ms | 12 / 24 | 12 / 24 | 11 / 20 |
+
+The two rows below the disk are extrapolated from 2 of one worker's 12 partitions. Nothing grows except the tables `reroutes` and `dispatch_orders`, from which the workload never deletes.
+A sweep took 1.8 to 2.4 s, and the correction p99 during the sweeps was 358 ms.
+
+### Many nodes on one machine
+
+`cluster start --nodes 57` and `--nodes 15` each ran `freight` at scale 0.05 with a sweep, and verified (one run each, commit 9330df4). The nodes had heaps of 512 MiB and only the
+C1 compiler, and the 32-core machine was overloaded by other work, so latencies are left out.
+
+| | 12 workers | 54 workers | Grows |
+|---|---|---|---|
+| Idle worker, cores | 0.10 | 0.09 | Not at all |
+| Idle leader, cores | 0.28 | 0.48 | By 0.005 per node |
+| Sockets of the leader | 59 | 227 | By 4 per node |
+| Sockets of a worker, idle / under load | 12 / 66 | 12 / 219 | By 4 per node under load, so quadratically in all |
+| Feed from the log replicas, MB/s | 1.0 | 1.3 | Slightly: a worker gets only its partitions |
+| CPU of the feed threads per entry, all log replicas | 1.2 ms | 2.6 ms | By one response per worker |
+| Read requests per second, all workers | 1,500 | 3,600 | An index read asks one worker of every three: 4, or 18 |
+| All workers under load, cores | 4.5 | 12.0 | |
