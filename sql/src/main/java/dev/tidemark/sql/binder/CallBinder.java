@@ -151,6 +151,7 @@ final class CallBinder {
         if (grouping == null) {
             throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clause.name());
         }
+        context.getVolatileCalls().repeatAggregatedCalls(deferred, grouping.collectSourceIds());
         grouping.getDeferred().addAll(deferred);
         return grouping.addAggregate(aggregate);
     }

@@ -134,6 +134,15 @@ final class DeferredColumns {
         return ids;
     }
 
+    /** Applies {@code mapper} to the expressions that produce all deferred columns. */
+    void rewriteProducers(UnaryOperator<Expression> mapper) {
+        producersById.values().stream()
+                .map(producer -> producer.columns().getFirst())
+                .distinct()
+                .toList()
+                .forEach(column -> rewriteProducer(column, mapper));
+    }
+
     /** Applies {@code mapper} to the expressions that produce {@code column}, if it is deferred. */
     void rewriteProducer(Column column, UnaryOperator<Expression> mapper) {
         Producer producer = producersById.get(column.index());

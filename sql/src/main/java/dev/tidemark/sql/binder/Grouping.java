@@ -45,6 +45,11 @@ final class Grouping {
         return ColumnSets.collectIds(List.copyOf(aggregates.values()));
     }
 
+    BitSet collectSourceIds() {
+        return ColumnSets.collectIds(
+                source.fields().stream().map(Scope.Field::column).toList());
+    }
+
     boolean hasAggregates() {
         return !aggregates.isEmpty();
     }

@@ -14,7 +14,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Decides for which rows the volatile calls of one statement have separate values. A call starts with the identity of the rows of its own
@@ -79,28 +81,45 @@ final class VolatileCalls {
     void cacheCalls(BoundQuery query) {
         if (!isEmpty()) {
             BitSet ids = query.collectOuterIds();
-            collectCallSites(query).forEach(callSite -> cachedQueryIdsByCallSite.putIfAbsent(callSite, ids));
+            collectCallSites(query::mapExpressions)
+                    .forEach(callSite -> cachedQueryIdsByCallSite.putIfAbsent(callSite, ids));
         }
     }
 
     /** Returns {@code query}, which reads some of {@code outerIds}, with separate values for each outer row. {@code outerIdentity} is called at most once. */
     BoundQuery repeatCalls(BoundQuery query, BitSet outerIds, Supplier<List<Expression>> outerIdentity) {
-        Set<Integer> callSites = collectCallSites(query);
+        Set<Integer> callSites = collectCallSites(query::mapExpressions);
         callSites.removeIf(callSite ->
                 !cachedQueryIdsByCallSite.getOrDefault(callSite, outerIds).intersects(outerIds));
-        if (callSites.isEmpty()) {
-            return query;
+        return callSites.isEmpty()
+                ? query
+                : query.mapExpressions(createIdentityAppender(callSites, outerIdentity.get()));
+    }
+
+    /** Gives the calls in the subqueries of an aggregate's {@code operands} separate values for each input row, if those subqueries read some of {@code inputIds}. */
+    void repeatAggregatedCalls(DeferredColumns operands, BitSet inputIds) {
+        if (isEmpty()) {
+            return;
         }
+        Set<Integer> callSites = collectCallSites(operands::rewriteProducers);
+        callSites.removeIf(callSite ->
+                !cachedQueryIdsByCallSite.getOrDefault(callSite, new BitSet()).intersects(inputIds));
+        if (!callSites.isEmpty()) {
+            operands.rewriteProducers(createIdentityAppender(callSites, List.of(operands.addRowIdentity())));
+        }
+    }
+
+    /** Stops caching the calls at {@code callSites}, and returns a mapper that appends {@code identity} to their row identities. */
+    private UnaryOperator<Expression> createIdentityAppender(Set<Integer> callSites, List<Expression> identity) {
         cachedQueryIdsByCallSite.keySet().removeAll(callSites);
-        List<Expression> identity = outerIdentity.get();
-        return query.mapExpressions(expression -> Entropy.mapAll(
+        return expression -> Entropy.mapAll(
                 expression,
                 entropy -> callSites.contains(entropy.callSite())
                         ? new Entropy(
                                 entropy.callSite(),
                                 entropy.rowNumber(),
                                 Relations.concat(entropy.rowIdentity(), identity))
-                        : entropy));
+                        : entropy);
     }
 
     /** Returns {@code expression} without what tells its volatile calls from others with the same text. */
@@ -108,9 +127,9 @@ final class VolatileCalls {
         return Expressions.rewrite(expression, node -> Entropy.match(node) == null ? node : Entropy.UNSEEDED);
     }
 
-    private static Set<Integer> collectCallSites(BoundQuery query) {
+    private static Set<Integer> collectCallSites(Consumer<UnaryOperator<Expression>> traversal) {
         Set<Integer> callSites = new HashSet<>();
-        query.mapExpressions(expression -> Entropy.mapAll(expression, entropy -> {
+        traversal.accept(expression -> Entropy.mapAll(expression, entropy -> {
             callSites.add(entropy.callSite());
             return entropy;
         }));

@@ -106,3 +106,8 @@ SELECT id, (SELECT sum((SELECT b.id + t.id)) FROM tours t) FROM bays b
 SELECT (SELECT array_agg(b.id ORDER BY (SELECT -b.id))) FROM bays b
 SELECT id FROM bays b WHERE (SELECT sum((SELECT b.id))) > 0
 SELECT id, (SELECT sum((SELECT b.id))) FROM bays b
+SELECT (SELECT count(DISTINCT (SELECT random() + b.id * 0))) FROM bays b
+SELECT (SELECT count(DISTINCT (SELECT random() + b.hub * 0))), count(DISTINCT (SELECT random() + b.hub * 0)) FROM bays b
+SELECT (SELECT count(DISTINCT (SELECT random()) + b.id * 0)), (SELECT count(DISTINCT (SELECT (SELECT random()) + b.id * 0))) FROM bays b
+SELECT hub, (SELECT (SELECT count(DISTINCT (SELECT random() FROM tours t WHERE t.id = 1 AND b.id > 0)))) FROM bays b GROUP BY hub
+SELECT (SELECT count(*) FILTER (WHERE 2 > ALL (SELECT random() + b.id * 0 FROM tours))) FROM bays b
