@@ -14,7 +14,7 @@ import dev.tidemark.gateway.plan.PlanCache;
 import dev.tidemark.gateway.session.ConnectionTask;
 import dev.tidemark.gateway.session.GatewayServices;
 import dev.tidemark.gateway.view.ViewMaintenance;
-import dev.tidemark.gateway.wire.ClientConnection;
+import dev.tidemark.gateway.wire.FrontendConnection;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.statement.Planner;
 import dev.tidemark.transport.Sockets;
@@ -163,8 +163,8 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void startSession(Channel channel) {
-        ClientConnection connection =
-                new ClientConnection(channel, services.admission().memory().openContext(Cancellation::new, 0));
+        FrontendConnection connection =
+                new FrontendConnection(channel, services.admission().memory().openContext(Cancellation::new, 0));
         channel.pipeline().addLast(connection);
         channels.add(channel);
         taskCount.incrementAndGet();

@@ -93,7 +93,7 @@ public final class ClusterController {
 
     Heartbeat.Response acceptHeartbeat(Heartbeat heartbeat) {
         Topology topology = getStateAsLeader().topology();
-        Membership.checkConfiguration(topology, heartbeat.node());
+        MembershipPolicy.checkConfiguration(topology, heartbeat.node());
         receipts.put(heartbeat.node().id(), new Receipt(heartbeat, readMillis()));
         if (heartbeat.gateway() != null) {
             gatewayMillisByInstance.put(heartbeat.gateway().instanceId(), readMillis());
@@ -126,7 +126,7 @@ public final class ClusterController {
         }
         changeTopology(
                 topology,
-                Membership.assignRoles(
+                MembershipPolicy.assignRoles(
                         topology, health, options.replicationFactor(), request.nodeId(), request.roles()),
                 topology.replicas());
         return topologyChange;
@@ -156,7 +156,7 @@ public final class ClusterController {
             advanceTopology(state.topology(), health);
         }
         if (replicaChange.isDone()) {
-            advanceLogReplicas(logReplicas, Membership.computeLogReplicas(state.topology(), health, logReplicas));
+            advanceLogReplicas(logReplicas, MembershipPolicy.computeLogReplicas(state.topology(), health, logReplicas));
         }
         long elapsedMillis = nowMillis - lastRetentionMillis;
         if (elapsedMillis >= RETENTION_INTERVAL_MILLIS) {

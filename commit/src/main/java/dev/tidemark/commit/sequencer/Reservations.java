@@ -45,7 +45,7 @@ final class Reservations {
     private static final long WAITER_GRACE_MICROS = 100_000;
 
     private final Map<Long, Reservation> active = new LinkedHashMap<>();
-    private final Map<Integer, WideTurn> wideTurns = new HashMap<>();
+    private final Map<Integer, WideReservationLimiter> wideLimiters = new HashMap<>();
     private final Multiset<Integer> reservedTableIds = HashMultiset.create();
     private final Queue<PendingCommit> resumable = new PriorityQueue<>(PendingCommit.RESUME_ORDER);
 
@@ -121,12 +121,12 @@ final class Reservations {
         Reservation reservation = new Reservation(request, terms, nowMicros);
         long delayMicros = 0;
         for (int tableId : reservation.wideTableIds) {
-            delayMicros = Math.max(delayMicros, getWideTurn(tableId).getDelayMicros(reservation, nowMicros));
+            delayMicros = Math.max(delayMicros, getWideLimiter(tableId).getDelayMicros(reservation, nowMicros));
         }
         if (delayMicros == 0) {
             active.put(terms.ownerId(), reservation);
             reservedTableIds.addAll(reservation.selectorsByTable.keySet());
-            reservation.wideTableIds.forEach(tableId -> getWideTurn(tableId).start());
+            reservation.wideTableIds.forEach(tableId -> getWideLimiter(tableId).start());
         }
         return delayMicros;
     }
@@ -158,15 +158,16 @@ final class Reservations {
                 reservation.waiters.isEmpty() ? 0 : Math.min(nowMicros - reservation.grantMicros, MAX_TIMEOUT_MICROS);
         resumable.addAll(reservation.waiters);
         reservation.selectorsByTable.keySet().forEach(reservedTableIds::remove);
-        reservation.wideTableIds.forEach(tableId -> getWideTurn(tableId).finish(reservation.grantMicros, usedMicros));
+        reservation.wideTableIds.forEach(
+                tableId -> getWideLimiter(tableId).finish(reservation.grantMicros, usedMicros));
     }
 
-    private WideTurn getWideTurn(int tableId) {
-        return wideTurns.computeIfAbsent(tableId, _ -> new WideTurn());
+    private WideReservationLimiter getWideLimiter(int tableId) {
+        return wideLimiters.computeIfAbsent(tableId, _ -> new WideReservationLimiter());
     }
 
     /** Spaces the wide reservations of one table, and keeps the next one for the oldest transaction that has asked. */
-    private static final class WideTurn {
+    private static final class WideReservationLimiter {
         private boolean inUse;
         /** When the token bucket stops being empty. */
         private long availableMicros = Long.MIN_VALUE;

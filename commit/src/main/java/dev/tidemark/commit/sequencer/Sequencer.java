@@ -39,12 +39,12 @@ public final class Sequencer {
     private final SequencerClock clock;
     private final SequencerMetrics metrics;
     private final Tail tail;
-    private final Ledger ledger;
-    private final Folder folder;
+    private final EntryWriter entryWriter;
+    private final FoldEvaluator foldEvaluator;
     private final ContentionTracker contention = new ContentionTracker();
     private final PlanRegistry plans = new PlanRegistry();
     private final Reservations reservations = new Reservations();
-    private final StageTurns turns;
+    private final StageCommitQueue turns;
     private final LockHistory locks;
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
     private long commitRequestCount;
@@ -63,9 +63,9 @@ public final class Sequencer {
         this.clock = clock;
         this.metrics = metrics;
         tail = new Tail(state.lastTimestamp(), maxTailBytes);
-        ledger = new Ledger(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
-        folder = new Folder(tail, plans, contention);
-        turns = new StageTurns(clock);
+        entryWriter = new EntryWriter(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
+        foldEvaluator = new FoldEvaluator(tail, plans, contention);
+        turns = new StageCommitQueue(clock);
         locks = new LockHistory(state.lastTimestamp());
         lastDecayMicros = clock.getMonotonicMicros();
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
@@ -83,14 +83,14 @@ public final class Sequencer {
                 }
             }
             case SequencerRequest.AppendChunk chunk -> pendingChunks.add(new Pending<>(chunk, recipient));
-            case SequencerRequest.Barrier barrier -> ledger.sendAfterCommit(recipient, appendBarrier(barrier));
-            case SequencerRequest.Fence fence -> ledger.sendAfterCommit(recipient, appendFence(fence));
-            case SequencerRequest.OpenStage open -> ledger.sendAfterCommit(recipient, openStage(open));
-            case SequencerRequest.ClaimRows claim -> ledger.sendAfterCommit(recipient, turns.recordClaim(claim));
+            case SequencerRequest.Barrier barrier -> entryWriter.sendAfterCommit(recipient, appendBarrier(barrier));
+            case SequencerRequest.Fence fence -> entryWriter.sendAfterCommit(recipient, appendFence(fence));
+            case SequencerRequest.OpenStage open -> entryWriter.sendAfterCommit(recipient, openStage(open));
+            case SequencerRequest.ClaimRows claim -> entryWriter.sendAfterCommit(recipient, turns.recordClaim(claim));
             case SequencerRequest.AllocateSequence allocation ->
-                ledger.sendAfterCommit(recipient, allocateSequence(allocation));
+                entryWriter.sendAfterCommit(recipient, allocateSequence(allocation));
             case SequencerRequest.Propose(ControlRecord record) ->
-                ledger.sendAfterCommit(recipient, appendProposal(record));
+                entryWriter.sendAfterCommit(recipient, appendProposal(record));
         }
     }
 
@@ -113,12 +113,12 @@ public final class Sequencer {
 
     /** Returns the next entry to append, if any. An entry takes at most one chunk, so that chunks never crowd out commits. */
     public @Nullable Batch pollBatch() {
-        if (!ledger.hasFinishedBatch() && !pendingChunks.isEmpty()) {
+        if (!entryWriter.hasFinishedBatch() && !pendingChunks.isEmpty()) {
             Pending<SequencerRequest.AppendChunk> pending = pendingChunks.remove();
-            ledger.sendAfterCommit(pending.recipient(), appendChunk(pending.request()));
+            entryWriter.sendAfterCommit(pending.recipient(), appendChunk(pending.request()));
         }
         long nowMicros = clock.getMonotonicMicros();
-        Batch batch = ledger.pollBatch(nowMicros - lastBatchMicros >= HEARTBEAT_INTERVAL_MICROS);
+        Batch batch = entryWriter.pollBatch(nowMicros - lastBatchMicros >= HEARTBEAT_INTERVAL_MICROS);
         lastBatchMicros = batch == null ? lastBatchMicros : nowMicros;
         return batch;
     }
@@ -129,11 +129,11 @@ public final class Sequencer {
 
     /** Returns whether a full entry is waiting, so that further requests should wait too. */
     public boolean isBacklogged() {
-        return ledger.hasFinishedBatch();
+        return entryWriter.hasFinishedBatch();
     }
 
     public long getLastTimestamp() {
-        return ledger.getLastTimestamp();
+        return entryWriter.getLastTimestamp();
     }
 
     /** Returns the most contended keys. Any thread may call this method. */
@@ -144,7 +144,7 @@ public final class Sequencer {
     /** Discards this sequencer, and returns the recipients whose requests are in no batch that it has handed out. */
     public List<CompletableFuture<SequencerResponse>> abandonRequests() {
         List<CompletableFuture<SequencerResponse>> recipients = new ArrayList<>();
-        for (Batch batch = ledger.pollBatch(false); batch != null; batch = ledger.pollBatch(false)) {
+        for (Batch batch = entryWriter.pollBatch(false); batch != null; batch = entryWriter.pollBatch(false)) {
             batch.replies().forEach(reply -> recipients.add(reply.recipient()));
         }
         pendingChunks.forEach(pending -> recipients.add(pending.recipient()));
@@ -156,12 +156,13 @@ public final class Sequencer {
         CommitRequest request = pending.request();
         SequencerResponse response = checkPreconditions(request);
         if (response == null && mustWaitForTurn(request)) {
-            response = createMismatch(false, StageTurns.RETRY_DELAY_MICROS);
+            response = createMismatch(false, StageCommitQueue.RETRY_DELAY_MICROS);
         }
         // A request that would only be deferred again is not folded.
         boolean mayWait = isResumed || request.reads().head() != null;
         if (response == null && !(mayWait && reservations.tryDefer(pending, pending.deferredEffects()))) {
-            Folder.Result result = folder.foldRequest(request, ledger.getState(), ledger.getLastTimestamp() + 1);
+            FoldEvaluator.Result result =
+                    foldEvaluator.foldRequest(request, entryWriter.getState(), entryWriter.getLastTimestamp() + 1);
             response = result == null ? handleMismatch(pending, isResumed) : commitUnlessDeferred(pending, result);
         }
         if (response == null) {
@@ -172,7 +173,7 @@ public final class Sequencer {
             releaseReservation(request);
         }
         turns.recordResponse(request, response);
-        ledger.sendAfterCommit(pending.recipient(), response);
+        entryWriter.sendAfterCommit(pending.recipient(), response);
     }
 
     /** The holder of a reservation is already delaying small commits, so it finishes first. */
@@ -183,7 +184,7 @@ public final class Sequencer {
 
     /** Returns the response to a request that cannot commit, whatever it read. */
     private @Nullable SequencerResponse checkPreconditions(CommitRequest request) {
-        ClusterState state = ledger.getState();
+        ClusterState state = entryWriter.getState();
         if (request.catalogVersion() != state.catalog().version()) {
             return new SequencerResponse.CatalogMismatch();
         }
@@ -192,10 +193,10 @@ public final class Sequencer {
             if (transaction.firstId() != null) {
                 // A barrier after the read must stop the request, even if the time of its id is still to come.
                 absentTimestamp = transaction.skipsProbe()
-                        ? Math.min(request.readTimestamp(), ledger.computeAbsentTimestamp(transaction.firstId()))
+                        ? Math.min(request.readTimestamp(), entryWriter.computeAbsentTimestamp(transaction.firstId()))
                         : request.readTimestamp();
             }
-            if (ledger.mayHaveOutcome(transaction.idHash(), absentTimestamp)) {
+            if (entryWriter.mayHaveOutcome(transaction.idHash(), absentTimestamp)) {
                 return createMismatch(false, 0);
             }
             SqlError refusal = transaction.firstId() == null ? null : findRefusal(transaction.firstId());
@@ -215,13 +216,13 @@ public final class Sequencer {
     }
 
     /** Returns null if the request must wait for a reservation to end. */
-    private @Nullable SequencerResponse commitUnlessDeferred(PendingCommit pending, Folder.Result result) {
+    private @Nullable SequencerResponse commitUnlessDeferred(PendingCommit pending, FoldEvaluator.Result result) {
         CommitRequest request = pending.request();
         if (reservations.mayCover(request, result.effects())
                 && reservations.tryDefer(pending, result.decodeEffects())) {
             return null;
         }
-        List<Long> timestamps = ledger.appendTransactions(request, result);
+        List<Long> timestamps = entryWriter.appendTransactions(request, result);
         metrics.transactions().increment(timestamps.size());
         if (request.locks() != null && !timestamps.isEmpty()) {
             locks.recordCommit(request.locks(), timestamps.getFirst());
@@ -235,7 +236,9 @@ public final class Sequencer {
                     result.foldedUpdateCount());
         }
         return new SequencerResponse.Committed(
-                timestamps, folded, result.error() == null ? ledger.getLastTimestamp() : ledger.takeTimestamp());
+                timestamps,
+                folded,
+                result.error() == null ? entryWriter.getLastTimestamp() : entryWriter.takeTimestamp());
     }
 
     /** Returns null if the request must wait for its turn to reserve. */
@@ -245,7 +248,8 @@ public final class Sequencer {
         if (terms == null
                 || terms.timeoutMicros() == 0
                 || (!terms.evenIfFarBehind()
-                        && folder.isFarBehind(request, ledger.getState().catalog()))) {
+                        && foldEvaluator.isFarBehind(
+                                request, entryWriter.getState().catalog()))) {
             return createMismatch(false, 0);
         }
         // The commits that the previous reservation deferred go first, or consecutive reservations could starve them.
@@ -253,7 +257,8 @@ public final class Sequencer {
             reservations.addResumable(pending);
             return null;
         }
-        if (reservations.tryDefer(pending, Folder.Result.ofUnchanged(request).decodeEffects())) {
+        if (reservations.tryDefer(
+                pending, FoldEvaluator.Result.ofUnchanged(request).decodeEffects())) {
             return null;
         }
         long delayMicros = reservations.tryGrant(request, terms, clock.getMonotonicMicros());
@@ -273,52 +278,52 @@ public final class Sequencer {
 
     private SequencerResponse appendChunk(SequencerRequest.AppendChunk request) {
         turns.recordChunk(request.stageId());
-        ClusterState.OpenStage stage = ledger.getState().stages().get(request.stageId());
+        ClusterState.OpenStage stage = entryWriter.getState().stages().get(request.stageId());
         if (stage == null) {
             return refuseDroppedStage();
         }
         if (!stage.hasChunk(request.sequence())) {
             metrics.chunks().increment();
-            ledger.appendChunks(
+            entryWriter.appendChunks(
                     request.isSecondPart()
                             ? PartitionRecord.Chunk.getSecondPartId(request.stageId())
                             : request.stageId(),
                     request.chunks());
-            ledger.appendControl(new ControlRecord.ChunkAppended(request.stageId(), request.sequence()));
+            entryWriter.appendControl(new ControlRecord.ChunkAppended(request.stageId(), request.sequence()));
         }
-        return new Done(ledger.takeTimestamp(), 0);
+        return new Done(entryWriter.takeTimestamp(), 0);
     }
 
     private SequencerResponse appendBarrier(SequencerRequest.Barrier barrier) {
-        long timestamp = ledger.takeTimestamp();
-        barrier.ids().forEach(id -> ledger.markTransactionId(id.encodeKey().hashCode(), timestamp));
+        long timestamp = entryWriter.takeTimestamp();
+        barrier.ids().forEach(id -> entryWriter.markTransactionId(id.encodeKey().hashCode(), timestamp));
         return new Done(timestamp, 0);
     }
 
     private SequencerResponse appendFence(SequencerRequest.Fence fence) {
-        if (ledger.mayHaveOutcome(fence.id().encodeKey().hashCode(), fence.readTimestamp())) {
+        if (entryWriter.mayHaveOutcome(fence.id().encodeKey().hashCode(), fence.readTimestamp())) {
             return createMismatch(false, 0);
         }
-        long timestamp = ledger.takeTimestamp();
+        long timestamp = entryWriter.takeTimestamp();
         SqlError refusal = findRefusal(fence.id());
         if (refusal != null) {
             return new SequencerResponse.Refused(refusal);
         }
-        ledger.appendFence(fence.id(), timestamp);
+        entryWriter.appendFence(fence.id(), timestamp);
         return new Done(timestamp, 0);
     }
 
     private SequencerResponse openStage(SequencerRequest.OpenStage request) {
-        long stageId = ledger.takeTimestamp();
-        ledger.appendControl(new ControlRecord.StageOpened(stageId, request.gatewayInstance()));
+        long stageId = entryWriter.takeTimestamp();
+        entryWriter.appendControl(new ControlRecord.StageOpened(stageId, request.gatewayInstance()));
         return new Done(stageId, 0);
     }
 
     private SequencerResponse allocateSequence(SequencerRequest.AllocateSequence request) {
-        long allocatedCount = ledger.getState().sequences().getOrDefault(request.sequenceId(), 0L);
-        ledger.appendControl(
+        long allocatedCount = entryWriter.getState().sequences().getOrDefault(request.sequenceId(), 0L);
+        entryWriter.appendControl(
                 new ControlRecord.SequenceAdvanced(request.sequenceId(), allocatedCount + request.count()));
-        return new Done(ledger.takeTimestamp(), allocatedCount + 1);
+        return new Done(entryWriter.takeTimestamp(), allocatedCount + 1);
     }
 
     private SequencerResponse appendProposal(ControlRecord record) {
@@ -326,23 +331,23 @@ public final class Sequencer {
             turns.endTurn(droppedStageId);
         }
         if (record instanceof ControlRecord.TopologyChanged(Topology topology)
-                && topology.version() != ledger.getState().topology().version() + 1) {
+                && topology.version() != entryWriter.getState().topology().version() + 1) {
             return createRefusal(
                     SqlState.SERIALIZATION_FAILURE, "topology version " + topology.version() + " is not the next one");
         }
         if (!(record instanceof ControlRecord.StageDropped(long stageId))
-                || ledger.getState().stages().containsKey(stageId)) {
-            ledger.appendControl(record);
+                || entryWriter.getState().stages().containsKey(stageId)) {
+            entryWriter.appendControl(record);
         }
-        return new Done(ledger.takeTimestamp(), 0);
+        return new Done(entryWriter.takeTimestamp(), 0);
     }
 
     /** Returns why {@code id} may not get an outcome, however long its request was delayed, or null if it may. */
     private @Nullable SqlError findRefusal(TransactionId id) {
-        ClusterState state = ledger.getState();
+        ClusterState state = entryWriter.getState();
         return switch (id) {
             case TransactionId.Request request ->
-                state.getOutcomeHorizon().findRefusal(request, ledger.getLastTimestamp());
+                state.getOutcomeHorizon().findRefusal(request, entryWriter.getLastTimestamp());
             case TransactionId.Session session ->
                 state.isSessionFenced(session.sessionId())
                         ? SqlError.of(
@@ -356,7 +361,7 @@ public final class Sequencer {
 
     private SequencerResponse createMismatch(boolean reserved, long retryDelayMicros) {
         metrics.mismatches().increment();
-        return new Mismatch(ledger.takeTimestamp(), reserved, retryDelayMicros);
+        return new Mismatch(entryWriter.takeTimestamp(), reserved, retryDelayMicros);
     }
 
     private static SequencerResponse refuseDroppedStage() {

@@ -230,9 +230,9 @@ class SequencerTest {
     void turnLastsWhileItsStageGrows() {
         long olderStageId = claimTurn();
         long youngerStageId = log.openStage();
-        log.advanceClock(StageTurns.IDLE_TIMEOUT_MICROS);
+        log.advanceClock(StageCommitQueue.IDLE_TIMEOUT_MICROS);
         appendChunk(olderStageId, 0);
-        log.advanceClock(StageTurns.IDLE_TIMEOUT_MICROS);
+        log.advanceClock(StageCommitQueue.IDLE_TIMEOUT_MICROS);
         assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Mismatch.class);
         log.advanceClock(1);
         assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Committed.class);
@@ -247,9 +247,9 @@ class SequencerTest {
         assertThat(claimRows(stageIds.get(3), 1)).isEqualTo(stageIds.subList(0, 2));
 
         log.submit(new SequencerRequest.Propose(new ControlRecord.StageDropped(stageIds.get(0))));
-        log.advanceClock(StageTurns.IDLE_TIMEOUT_MICROS);
+        log.advanceClock(StageCommitQueue.IDLE_TIMEOUT_MICROS);
         appendChunk(stageIds.get(1), 0);
-        log.advanceClock(StageTurns.IDLE_TIMEOUT_MICROS);
+        log.advanceClock(StageCommitQueue.IDLE_TIMEOUT_MICROS);
         assertThat(claimRows(stageIds.get(3), 1)).containsExactly(stageIds.get(1));
         log.advanceClock(1);
         assertThat(claimRows(stageIds.get(3), 1)).isEmpty();

@@ -35,13 +35,13 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
             int nodeId, QueryResources resources, Transport transport, LeaderClient leader, MeterRegistry registry) {
         this(Services.create(
                 nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, resources, transport, LeaderCaller.of(leader)));
-        services.views().startPolling();
+        services.snapshots().startPolling();
         registry.gauge("tidemark.coordinator.history.holds", services.holds(), Set::size);
     }
 
     /** Returns what this gateway reports in its heartbeats, and frees its idle windows of changes. */
     public GatewayStatus getStatus() {
-        long knownTimestamp = services.views().getView().timestamp();
+        long knownTimestamp = services.snapshots().getSnapshot().timestamp();
         services.recentChanges().discardIdleWindows(knownTimestamp);
         return new GatewayStatus(
                 services.instanceId(),
@@ -60,22 +60,22 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public Catalog getCatalog() {
-        return services.views().getView().catalog();
+        return services.snapshots().getSnapshot().catalog();
     }
 
     @Override
     public Topology getTopology() {
-        return services.views().getView().topology();
+        return services.snapshots().getSnapshot().topology();
     }
 
     @Override
     public Catalog refreshCatalog(Cancellation cancellation) {
-        return services.views().refreshView(cancellation).catalog();
+        return services.snapshots().refreshSnapshot(cancellation).catalog();
     }
 
     @Override
     public long readLatestTimestamp(Cancellation cancellation) {
-        return services.views().refreshView(cancellation).timestamp();
+        return services.snapshots().refreshSnapshot(cancellation).timestamp();
     }
 
     @Override
@@ -86,7 +86,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     @Override
     public @Nullable CommitReport changeCatalog(
             Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation) {
-        ClusterView view = services.views().refreshView(cancellation);
+        ClusterSnapshot view = services.snapshots().refreshSnapshot(cancellation);
         if (view.catalog().version() + 1 != newCatalog.version()) {
             return null;
         }
@@ -110,7 +110,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
             return null;
         }
         if (result.error() == null) {
-            services.views().tryRefresh();
+            services.snapshots().tryRefresh();
         }
         return new CommitReport(
                 result.results(),
@@ -147,6 +147,6 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     @Override
     public void close() {
         services.shutdown().cancel(SqlError.of(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down"));
-        services.views().close();
+        services.snapshots().close();
     }
 }

@@ -35,7 +35,7 @@ final class ClusterOutcomeStore implements OutcomeStore {
         RetryPolicy retries = new RetryPolicy(services.platform(), cancellation);
         List<Outcome> committed = new ArrayList<>();
         while (true) {
-            ClusterView view = services.views().refreshView(cancellation);
+            ClusterSnapshot view = services.snapshots().refreshSnapshot(cancellation);
             long retainedSince = view.outcomeHorizon().getRetainedSince(id);
             if (readCommitted(id, committed, view, cancellation)) {
                 return new LookUp(committed, true, retainedSince);
@@ -59,15 +59,16 @@ final class ClusterOutcomeStore implements OutcomeStore {
     /** The horizon has fenced the pipeline. Its outcomes are complete if the first was not discardable while they were read. */
     private LookUp lookUpExpired(TransactionId.Request id, Cancellation cancellation) {
         List<Outcome> committed = new ArrayList<>();
-        readCommitted(id, committed, services.views().refreshView(cancellation), cancellation);
-        OutcomeHorizon horizon = services.views().refreshView(cancellation).outcomeHorizon();
+        readCommitted(id, committed, services.snapshots().refreshSnapshot(cancellation), cancellation);
+        OutcomeHorizon horizon =
+                services.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
         boolean isKnown = !committed.isEmpty() && committed.getFirst().timestamp() >= horizon.expiryTimestamp();
         return new LookUp(isKnown ? committed : List.of(), isKnown, horizon.getRetainedSince(id));
     }
 
     /** Appends the further committed transactions of the pipeline {@code id}, and returns whether a fence follows them. */
     private boolean readCommitted(
-            TransactionId.Request id, List<Outcome> committed, ClusterView view, Cancellation cancellation) {
+            TransactionId.Request id, List<Outcome> committed, ClusterSnapshot view, Cancellation cancellation) {
         while (true) {
             // Most pipelines have one transaction, and doubling reads a long one in few round trips.
             List<TransactionId> ids = IntStream.rangeClosed(committed.size() + 1, 2 * committed.size() + 2)
@@ -89,7 +90,7 @@ final class ClusterOutcomeStore implements OutcomeStore {
     public LookUp lookUpSession(String sessionId, boolean fence, Cancellation cancellation) {
         OptionalLong parsedStart = SessionIds.parseStartTimestamp(sessionId);
         long startTimestamp = parsedStart.orElse(0);
-        if (startTimestamp > services.views().refreshView(cancellation).timestamp()) {
+        if (startTimestamp > services.snapshots().refreshSnapshot(cancellation).timestamp()) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "\"" + sessionId + "\" is not the id of a session of this cluster");
@@ -97,9 +98,10 @@ final class ClusterOutcomeStore implements OutcomeStore {
         if (fence) {
             proposeRecord(new ControlRecord.SessionFenced(sessionId), cancellation);
         }
-        long timestamp = services.views().refreshView(cancellation).timestamp();
+        long timestamp = services.snapshots().refreshSnapshot(cancellation).timestamp();
         List<Outcome> outcomes = OutcomeReader.readSession(openSource(cancellation), sessionId, timestamp);
-        OutcomeHorizon horizon = services.views().refreshView(cancellation).outcomeHorizon();
+        OutcomeHorizon horizon =
+                services.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
         long retainedSince = parsedStart.isEmpty()
                 ? Math.max(horizon.purgeTimestamp(), horizon.restoreTimestamp())
                 : horizon.getRetainedSince(new TransactionId.Session(sessionId, 1));
@@ -110,12 +112,12 @@ final class ClusterOutcomeStore implements OutcomeStore {
 
     @Override
     public @Nullable Outcome findCommitted(TransactionId.Request id, Cancellation cancellation) {
-        return findCommitted(id, services.views().refreshView(cancellation), cancellation);
+        return findCommitted(id, services.snapshots().refreshSnapshot(cancellation), cancellation);
     }
 
     /** Like {@link #findCommitted(TransactionId.Request, Cancellation)}, as of {@code view}. */
     @Nullable
-    Outcome findCommitted(TransactionId.Request id, ClusterView view, Cancellation cancellation) {
+    Outcome findCommitted(TransactionId.Request id, ClusterSnapshot view, Cancellation cancellation) {
         Outcome outcome =
                 openReader(List.of(id), view, cancellation).awaitOutcomes().get(id);
         if (outcome == null && getHorizon().isExpired(id)) {
@@ -130,31 +132,31 @@ final class ClusterOutcomeStore implements OutcomeStore {
     @Override
     public OutcomeHorizon purgeOutcomes(long timestamp, Cancellation cancellation) {
         // A later horizon would also hide the outcomes that are yet to be recorded.
-        long maxTimestamp = services.views().refreshView(cancellation).timestamp() + 1;
+        long maxTimestamp = services.snapshots().refreshSnapshot(cancellation).timestamp() + 1;
         proposeRecord(ControlRecord.RetentionAdvanced.ofPurge(Math.min(timestamp, maxTimestamp)), cancellation);
-        return services.views().refreshView(cancellation).outcomeHorizon();
+        return services.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
     }
 
     @Override
     public OutcomeHorizon getHorizon() {
-        return services.views().getView().outcomeHorizon();
+        return services.snapshots().getSnapshot().outcomeHorizon();
     }
 
     @Override
     public long getKnownTimestamp() {
-        return services.views().getView().timestamp();
+        return services.snapshots().getSnapshot().timestamp();
     }
 
     private void proposeRecord(ControlRecord record, Cancellation cancellation) {
         services.sequencer().sendRequest(new SequencerRequest.Propose(record), cancellation);
     }
 
-    private OutcomeReader openReader(List<TransactionId> ids, ClusterView view, Cancellation cancellation) {
+    private OutcomeReader openReader(List<TransactionId> ids, ClusterSnapshot view, Cancellation cancellation) {
         return new OutcomeReader(openSource(cancellation), ids, view.timestamp(), view.outcomeHorizon());
     }
 
     private DataSource openSource(Cancellation cancellation) {
         return services.openSource(
-                () -> cancellation, () -> services.views().getView().catalog(), null, MemoryContext.UNTRACKED);
+                () -> cancellation, () -> services.snapshots().getSnapshot().catalog(), null, MemoryContext.UNTRACKED);
     }
 }

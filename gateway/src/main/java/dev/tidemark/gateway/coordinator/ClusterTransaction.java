@@ -55,7 +55,7 @@ final class ClusterTransaction implements Transaction {
     @Override
     public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
         beginCall(cancellation);
-        Catalog catalog = services.views().getView().catalog();
+        Catalog catalog = services.snapshots().getSnapshot().catalog();
         ExecutablePlan plan = statement.planner().apply(catalog);
         if (plan.readsTables() && !state.getOptions().singleQuery()) {
             return runValidatedQuery(statement);
@@ -359,7 +359,7 @@ final class ClusterTransaction implements Transaction {
     }
 
     /** Returns the snapshot, and takes it first if necessary. */
-    ClusterView takeSnapshot(Cancellation cancellation) {
+    ClusterSnapshot takeSnapshot(Cancellation cancellation) {
         beginCall(cancellation);
         return takeSnapshot();
     }
@@ -381,11 +381,11 @@ final class ClusterTransaction implements Transaction {
     }
 
     /** Returns the snapshot's timestamp with the latest known catalog, and takes the snapshot first if necessary. */
-    private ClusterView takeSnapshot() {
+    private ClusterSnapshot takeSnapshot() {
         if (snapshot != null) {
-            return services.views().getView().withTimestamp(snapshot.getTimestamp());
+            return services.snapshots().getSnapshot().withTimestamp(snapshot.getTimestamp());
         }
-        ClusterView latest = services.views().refreshView(state.getCancellation());
+        ClusterSnapshot latest = services.snapshots().refreshSnapshot(state.getCancellation());
         long timestamp = Objects.requireNonNullElse(state.getOptions().asOfTimestamp(), latest.timestamp());
         if (timestamp > latest.timestamp()) {
             throw new SqlException(
@@ -398,7 +398,7 @@ final class ClusterTransaction implements Transaction {
 
     /** Returns the workspace, with the latest known catalog. */
     private Workspace openWorkspace() {
-        ClusterView view = takeSnapshot();
+        ClusterSnapshot view = takeSnapshot();
         try {
             if (workspace != null) {
                 workspace.moveTo(view);

@@ -126,7 +126,7 @@ final class CommitRound {
                 workspace.openStage().prepareCommit();
             }
             state.setPhase(Progress.Phase.CATCHING_UP);
-            catchUpToLatestView();
+            catchUpToLatestSnapshot();
             live.evaluateStatements();
             live.checkStagedKeys();
             long durationNanos = services.platform().getNanos() - catchUpStartNanos;
@@ -162,14 +162,14 @@ final class CommitRound {
                 return createResult(committed);
             }
             case SequencerResponse.Mismatch mismatch -> catchUp(mismatch);
-            case SequencerResponse.CatalogMismatch _ -> catchUpToLatestView();
+            case SequencerResponse.CatalogMismatch _ -> catchUpToLatestSnapshot();
             case SequencerResponse.Refused(SqlError error) -> throw error.toException();
             case SequencerResponse.Indeterminate _ -> {
                 RoundResult result = outcomes.resolveAttempt();
                 if (result != null) {
                     return result;
                 }
-                workspace.moveTo(refreshView());
+                workspace.moveTo(refreshSnapshot());
             }
             case SequencerResponse.Done _, SequencerResponse.OlderClaims _ ->
                 throw new IllegalStateException("the response to a commit request belongs to another kind of request");
@@ -203,20 +203,21 @@ final class CommitRound {
                     "could not serialize access: the statement did not catch up with concurrent writes in "
                             + mismatchCount + " attempts");
         }
-        services.views().observeCommit(mismatch.timestamp(), live.getCatalog().version());
+        services.snapshots()
+                .observeCommit(mismatch.timestamp(), live.getCatalog().version());
         if (mismatch.retryDelayMicros() == 0) {
             catchUpStartNanos = services.platform().getNanos();
             workspace.moveTo(mismatch.timestamp());
         } else {
             services.platform()
                     .sleep(TimeUnit.MICROSECONDS.toNanos(mismatch.retryDelayMicros()), state.getCancellation());
-            catchUpToLatestView();
+            catchUpToLatestSnapshot();
         }
     }
 
-    private void catchUpToLatestView() {
+    private void catchUpToLatestSnapshot() {
         catchUpStartNanos = services.platform().getNanos();
-        workspace.moveTo(refreshView());
+        workspace.moveTo(refreshSnapshot());
     }
 
     private RoundResult createResult(SequencerResponse.Committed committed) {
@@ -234,7 +235,7 @@ final class CommitRound {
             }
         }
         if (live.isStaged()) {
-            services.settling().recordStagedCommit(committed.lastTimestamp());
+            services.snapshotDelay().recordStagedCommit(committed.lastTimestamp());
         }
         workspace.markStageCommitted();
         if (live.isSmall() && mismatchCount == 0) {
@@ -242,7 +243,7 @@ final class CommitRound {
                     .recordSmallCommit(catchUpStartNanos, services.platform().getNanos());
         }
         if (newCatalog == null) {
-            services.views()
+            services.snapshots()
                     .observeCommit(committed.lastTimestamp(), live.getCatalog().version());
         }
         SqlError error = folded == null ? live.getError() : folded.error();
@@ -257,8 +258,8 @@ final class CommitRound {
                 error == null ? 0 : committed.lastTimestamp());
     }
 
-    private ClusterView refreshView() {
-        ClusterView view = services.views().refreshView(state.getCancellation());
+    private ClusterSnapshot refreshSnapshot() {
+        ClusterSnapshot view = services.snapshots().refreshSnapshot(state.getCancellation());
         if (newCatalog != null && view.catalog().version() + 1 != newCatalog.version()) {
             throw new Workspace.PlanChangedException();
         }

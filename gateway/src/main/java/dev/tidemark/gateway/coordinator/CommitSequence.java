@@ -57,7 +57,7 @@ final class CommitSequence {
     private RoundResult runRound(@Nullable Workspace started) {
         int unitEnd = findUnitEnd();
         int endIndex = started != null ? unitEnd : findRoundEnd(unitEnd);
-        ClusterView view = services.getSettledView(state.getOptions().lastCommitTimestamp());
+        ClusterSnapshot view = services.getDelayedSnapshot(state.getOptions().lastCommitTimestamp());
         OverlapCheck.OverlapException overlap = null;
         while (true) {
             boolean isSingleUnit = endIndex == unitEnd;
@@ -76,14 +76,14 @@ final class CommitSequence {
                 return new CommitRound(services, state, workspace, listBoundaries(endIndex), null).run();
             } catch (OverlapCheck.OverlapException e) {
                 overlap = e;
-                view = services.views().getView();
+                view = services.snapshots().getSnapshot();
             } catch (TooLargeException e) {
                 endIndex = findShorterRoundEnd(unitEnd, endIndex, live.getSucceededCount());
             } catch (Workspace.PlanChangedException e) {
                 if (!mayRestart(started, endIndex)) {
                     return createFailedResult(e.toError(), List.of());
                 }
-                view = services.views().getView();
+                view = services.snapshots().getSnapshot();
             } catch (SqlException e) {
                 if (e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN && committedCount == 0) {
                     throw e;
@@ -93,9 +93,9 @@ final class CommitSequence {
                     if (!mayRestart(started, endIndex)) {
                         return createFailedResult(new Workspace.PlanChangedException().toError(), List.of());
                     }
-                    view = services.views().refreshView(state.getCancellation());
+                    view = services.snapshots().refreshSnapshot(state.getCancellation());
                 } else if (e.getState() == SqlState.SNAPSHOT_TOO_OLD && mayRestart(started, endIndex)) {
-                    view = services.views().getView();
+                    view = services.snapshots().getSnapshot();
                 } else if (isSingleUnit || !isSpecificToStatement(e)) {
                     return createFailedResult(
                             e.getError(),

@@ -72,7 +72,7 @@ final class RecordedOutcomes {
 
     /** Returns whether every outcome of the request ids would likely be in the tail. A wrong guess costs a mismatch. */
     private boolean areIdsRecent() {
-        ClusterView view = services.views().getView();
+        ClusterSnapshot view = services.snapshots().getSnapshot();
         long minIdTime = Math.max(
                 view.timestamp() - MAX_UNPROBED_ID_AGE_MICROS,
                 view.outcomeHorizon().maxEarlyIdTime());
@@ -138,8 +138,8 @@ final class RecordedOutcomes {
                     .timestamp();
             outcomes = new OutcomeReader(state.getSource(), ids, timestamp, getHorizon()).awaitOutcomes();
             if (outcomes.size() < ids.size()
-                    && services.views()
-                                    .refreshView(state.getCancellation())
+                    && services.snapshots()
+                                    .refreshSnapshot(state.getCancellation())
                                     .outcomeHorizon()
                                     .getRetainedSince(ids.getFirst())
                             > live.getTimestamp()) {
@@ -272,6 +272,6 @@ final class RecordedOutcomes {
     }
 
     private OutcomeHorizon getHorizon() {
-        return services.views().getView().outcomeHorizon();
+        return services.snapshots().getSnapshot().outcomeHorizon();
     }
 }

@@ -93,7 +93,7 @@ final class ResubmittableTransaction implements Transaction {
 
     /** Reads at the snapshot, so the writes either are replayed or meet no row of another submission. */
     private @Nullable OutcomeReplay findReplay(TransactionId.Request id, Cancellation cancellation) {
-        ClusterView view = delegate.takeSnapshot(cancellation);
+        ClusterSnapshot view = delegate.takeSnapshot(cancellation);
         Outcome outcome = new ClusterOutcomeStore(services).findCommitted(id, view, cancellation);
         checkedId = id;
         return outcome == null ? null : new OutcomeReplay(outcome, view.outcomeHorizon());
@@ -200,7 +200,7 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     private Catalog getCatalog() {
-        return services.views().getView().catalog();
+        return services.snapshots().getSnapshot().catalog();
     }
 
     @Override

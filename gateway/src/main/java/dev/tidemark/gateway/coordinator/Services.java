@@ -24,8 +24,8 @@ record Services(
         QueryResources resources,
         Transport transport,
         LeaderCaller leader,
-        ViewTracker views,
-        SettlingWindow settling,
+        SnapshotTracker snapshots,
+        SnapshotDelay snapshotDelay,
         StagingThrottle throttle,
         SequencerClient sequencer,
         ReplicaChooser chooser,
@@ -51,8 +51,8 @@ record Services(
                 resources,
                 transport,
                 leader,
-                new ViewTracker(leader, platform),
-                new SettlingWindow(),
+                new SnapshotTracker(leader, platform),
+                new SnapshotDelay(),
                 new StagingThrottle(),
                 sequencer,
                 new ReplicaChooser(nodeId, platform),
@@ -66,9 +66,9 @@ record Services(
     }
 
     /** Returns the view at which to evaluate a write of a session that last committed at {@code sessionTimestamp}. */
-    ClusterView getSettledView(long sessionTimestamp) {
-        return settling.chooseView(
-                views.getView(), sessionTimestamp, chooser.getSlowLatencyNanos(), platform.getNanos());
+    ClusterSnapshot getDelayedSnapshot(long sessionTimestamp) {
+        return snapshotDelay.chooseSnapshot(
+                snapshots.getSnapshot(), sessionTimestamp, chooser.getSlowLatencyNanos(), platform.getNanos());
     }
 
     ClusterSource openSource(
@@ -79,7 +79,12 @@ record Services(
         return new ClusterSource(
                 transport,
                 new WorkerCall.Context(
-                        platform, () -> views.getView().topology(), chooser, cancellation, replicaIndex, memory),
+                        platform,
+                        () -> snapshots.getSnapshot().topology(),
+                        chooser,
+                        cancellation,
+                        replicaIndex,
+                        memory),
                 recentChanges,
                 results,
                 catalog);

@@ -101,7 +101,7 @@ final class Stage {
         sequencer = services.sequencer();
         this.cancellation = cancellation;
         nextSendNanos = services.platform().getNanos();
-        partitionCount = services.views().getView().topology().getPartitionCount();
+        partitionCount = services.snapshots().getSnapshot().topology().getPartitionCount();
         chunkBytes = services.limits().chunkBytes();
         buffers = new ChunkBuffers(partitionCount, chunkBytes);
     }
@@ -196,10 +196,11 @@ final class Stage {
         }
         unpreparedBytes = 0;
         WorkerProtocol.PrepareStage request = new WorkerProtocol.PrepareStage(id, chunkTimestamp);
-        CompletableFuture<?>[] calls = services.views().getView().topology().listNodes(Topology.Role.WORKER).stream()
-                .map(worker -> services.transport()
-                        .call(worker.address(), WorkerProtocol.PREPARE_STAGE, request, PREPARE_TIMEOUT_MILLIS))
-                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<?>[] calls =
+                services.snapshots().getSnapshot().topology().listNodes(Topology.Role.WORKER).stream()
+                        .map(worker -> services.transport()
+                                .call(worker.address(), WorkerProtocol.PREPARE_STAGE, request, PREPARE_TIMEOUT_MILLIS))
+                        .toArray(CompletableFuture<?>[]::new);
         cancellation.get().await(CompletableFuture.allOf(calls).handle((_, _) -> true));
     }
 

@@ -25,7 +25,7 @@ final class TransactionState {
 
     TransactionState(Services services, TransactionOptions options) {
         this.options = options;
-        ClusterView view = services.views().getView();
+        ClusterSnapshot view = services.snapshots().getSnapshot();
         arrivalTimestamp = view.timestamp();
         catalog = view.catalog();
         limits = services.resources().openLimits(() -> cancellation);

@@ -75,7 +75,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
         }
     }
 
-    Workspace(Services services, TransactionState state, ClusterView view, boolean mustStaySmall) {
+    Workspace(Services services, TransactionState state, ClusterSnapshot view, boolean mustStaySmall) {
         this.services = services;
         this.state = state;
         limits = state.getLimits().withMemory(state.getLimits().memory().createChild());
@@ -121,7 +121,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
         adoptStage(overlap.getStageId());
         state.setPhase(Progress.Phase.CATCHING_UP);
         OverlapCheck.awaitOlderWrites(services, overlap, getCancellation());
-        moveTo(services.views().refreshView(getCancellation()));
+        moveTo(services.snapshots().refreshSnapshot(getCancellation()));
     }
 
     private Stage adoptStage(long stageId) {
@@ -180,7 +180,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     /** Catches up to {@code view}. */
-    void moveTo(ClusterView view) {
+    void moveTo(ClusterSnapshot view) {
         if (view.catalog().version() != live.getCatalog().version()) {
             adoptCatalog(view.catalog());
         }

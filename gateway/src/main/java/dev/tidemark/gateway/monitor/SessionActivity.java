@@ -6,8 +6,8 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.coordinator.Transaction;
-import dev.tidemark.gateway.wire.ClientConnection;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
+import dev.tidemark.gateway.wire.FrontendConnection;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import java.time.Instant;
@@ -30,7 +30,7 @@ public final class SessionActivity {
     private final String sessionId;
     private final int processId;
     private final int secretKey;
-    private final ClientConnection connection;
+    private final FrontendConnection connection;
     private final HashedWheelTimer timer;
     private final long startMicros = getNowMicros();
 
@@ -64,7 +64,7 @@ public final class SessionActivity {
     }
 
     SessionActivity(
-            String sessionId, int processId, int secretKey, ClientConnection connection, HashedWheelTimer timer) {
+            String sessionId, int processId, int secretKey, FrontendConnection connection, HashedWheelTimer timer) {
         this.sessionId = sessionId;
         this.processId = processId;
         this.secretKey = secretKey;

@@ -7,7 +7,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.auth.UserDirectory;
-import dev.tidemark.gateway.wire.ClientConnection;
+import dev.tidemark.gateway.wire.FrontendConnection;
 import dev.tidemark.sql.catalog.Catalog;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -74,7 +74,7 @@ public final class SessionRegistry implements AutoCloseable {
     }
 
     /** {@code startTimestamp} is a committed timestamp. */
-    public SessionActivity registerConnection(ClientConnection connection, long startTimestamp) {
+    public SessionActivity registerConnection(FrontendConnection connection, long startTimestamp) {
         if (connections.size() >= maxSessionCount + SPARE_CONNECTION_COUNT) {
             throw createTooManyConnections();
         }

@@ -5,8 +5,8 @@ import dev.tidemark.gateway.admission.MemoryAccount;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.settings.SessionSettings;
-import dev.tidemark.gateway.wire.ClientConnection;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
+import dev.tidemark.gateway.wire.FrontendConnection;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.gateway.wire.OutputBuffer;
@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** The life of one connection, from its first packet to its last message. It runs on the connection's virtual thread. */
 public final class ConnectionTask implements Runnable {
     private final GatewayServices services;
-    private final ClientConnection connection;
+    private final FrontendConnection connection;
 
-    public ConnectionTask(GatewayServices services, ClientConnection connection) {
+    public ConnectionTask(GatewayServices services, FrontendConnection connection) {
         this.services = services;
         this.connection = connection;
     }

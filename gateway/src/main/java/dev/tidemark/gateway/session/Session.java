@@ -128,7 +128,7 @@ final class Session implements AutoCloseable {
             }
             case Signal.SYNC -> endPipeline();
             case Signal.FLUSH -> {
-                machine.demandResults();
+                machine.flushResults();
                 writer.getOutput().flush();
             }
             case Signal.TERMINATE -> throw new ConnectionClosedException();

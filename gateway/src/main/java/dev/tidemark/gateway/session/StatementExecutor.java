@@ -88,7 +88,7 @@ final class StatementExecutor {
             return;
         }
         access.getRole();
-        machine.demandResults();
+        machine.flushResults();
         results.sendDescription(portal);
         if (portal.getState() == Portal.State.SUSPENDED) {
             resources.activity().beginStatement(portal.getStatement().getVisibleText());
@@ -220,7 +220,7 @@ final class StatementExecutor {
 
     private void executeCopyIn(
             Portal portal, Action.CopyIn copy, StatementContext context, Position position, ResultReceiver receiver) {
-        machine.demandResults();
+        machine.flushResults();
         CopyReader format = CopyReader.create(
                 copy.options(),
                 copy.tableName(),
@@ -255,7 +255,7 @@ final class StatementExecutor {
 
     private StatementResult openSubscription(
             CompiledStatement compiled, Action.Subscribe subscribe, StatementContext context) {
-        machine.demandResults();
+        machine.flushResults();
         Subscription.Request request = new Subscription.Request(
                 subscribe.plan(),
                 subscribe.catalog(),
@@ -286,11 +286,11 @@ final class StatementExecutor {
             results.sendCompletion(portal, ResultWriter.formatTag(portal, 0));
         });
         // The next message may refer to the cursor.
-        machine.demandResults();
+        machine.flushResults();
     }
 
     private void executeFetch(Portal portal, SessionCommand.Fetch fetch, int maxRowCount) {
-        machine.demandResults();
+        machine.flushResults();
         UpdateCursor rows = cursors.fetchRows(
                 fetch.name(),
                 fetch.rowCount(),

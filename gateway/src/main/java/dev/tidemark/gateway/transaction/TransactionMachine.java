@@ -147,7 +147,7 @@ public final class TransactionMachine {
             enqueueStatement(StatementKind.QUERY, List.of(statement), locking, inputBytes, receiver);
             return;
         }
-        demandResults();
+        flushResults();
         boolean independent =
                 asOfTimestamp != null || (lastInPipeline && !isInTransactionBlock() && !runner.hasOpenTransaction());
         receiver.receiveResult(
@@ -163,7 +163,7 @@ public final class TransactionMachine {
         Limits.checkStatementCount(queue.getSize() + runner.getBufferedCount() + 1);
         queue.add(history.getStatementCount(), kind, parts, locking, inputBytes, receiver);
         if (locking != null && state == State.EXPLICIT) {
-            demandResults();
+            flushResults();
         }
     }
 
@@ -182,12 +182,12 @@ public final class TransactionMachine {
     /** Answers the queued statements before one that runs at once. An atomic batch stays queued. */
     public void answerQueue() {
         if (state != State.ATOMIC) {
-            demandResults();
+            flushResults();
         }
     }
 
     /** Answers all queued statements before the end of the pipeline. */
-    public void demandResults() {
+    public void flushResults() {
         commitReadDependentWrites();
         runner.bufferQueue(atomic);
     }
@@ -227,7 +227,7 @@ public final class TransactionMachine {
                     .withHint("Send the statement by itself, or use tidemark.pipeline_mode = 'split'.")
                     .toException();
         }
-        demandResults();
+        flushResults();
         if (hasWrites()) {
             runner.commitBufferedWritesBeforeDdl();
         }
@@ -248,7 +248,7 @@ public final class TransactionMachine {
             return;
         }
         // If a queued statement fails, this BEGIN is skipped.
-        demandResults();
+        flushResults();
         state = State.EXPLICIT;
     }
 
@@ -346,7 +346,7 @@ public final class TransactionMachine {
         if (state == State.ATOMIC && queue.hasWrites() && !runner.hasOpenTransaction()) {
             runner.commitPrefix(queue.getSize(), false, Ending.ROLLBACK);
         } else {
-            demandResults();
+            flushResults();
         }
     }
 

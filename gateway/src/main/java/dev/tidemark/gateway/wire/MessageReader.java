@@ -15,7 +15,7 @@ public final class MessageReader {
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final ByteBuffer NO_INPUT = ByteBuffer.allocate(0);
 
-    private final ClientConnection connection;
+    private final FrontendConnection connection;
     private final MemoryAccount memory;
     private final MessageDecoder decoder = new MessageDecoder();
 
@@ -30,7 +30,7 @@ public final class MessageReader {
     private int bytesToSkip;
     private int lastMessageBytes;
 
-    public MessageReader(ClientConnection connection, MemoryAccount memory) {
+    public MessageReader(FrontendConnection connection, MemoryAccount memory) {
         this.connection = connection;
         this.memory = memory;
     }

@@ -23,7 +23,7 @@ public final class OutputBuffer {
     private static final byte[] NO_BYTES = {};
     private static final Cancellation NEVER_CANCELLED = new Cancellation();
 
-    private final ClientConnection connection;
+    private final FrontendConnection connection;
 
     /** Null between a flush and the next message, so that an idle session holds no buffer. */
     private @Nullable ByteBuf buffer;
@@ -32,7 +32,7 @@ public final class OutputBuffer {
     private int completeBytes;
     private int deferredStart = NOT_DEFERRING;
 
-    public OutputBuffer(ClientConnection connection) {
+    public OutputBuffer(FrontendConnection connection) {
         this.connection = connection;
     }
 

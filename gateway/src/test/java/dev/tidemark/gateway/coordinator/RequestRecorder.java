@@ -76,7 +76,7 @@ final class RequestRecorder implements Transport, LeaderCaller {
         for (long millis = 0; millis < durationMillis; millis++) {
             timestampsByMillisecond.add(sequencer.getLastTimestamp());
             requestsByMillisecond.add(new ArrayList<>());
-            services.views().refreshView(new Cancellation());
+            services.snapshots().refreshSnapshot(new Cancellation());
             List<FreightMix.Kind> arrivals = new ArrayList<>();
             for (FreightMix.Kind kind : kinds) {
                 long count = (millis + 1) * kind.ratePerSecond / 1000 - millis * kind.ratePerSecond / 1000;
@@ -144,7 +144,7 @@ final class RequestRecorder implements Transport, LeaderCaller {
 
     private void commitSteps(List<Step> steps) {
         TransactionState state = new TransactionState(services, OPTIONS);
-        ClusterView view = services.views().getView().withTimestamp(getLaggingTimestamp());
+        ClusterSnapshot view = services.snapshots().getSnapshot().withTimestamp(getLaggingTimestamp());
         List<CommitRequest.Boundary> boundaries = new ArrayList<>();
         try (Workspace workspace = new Workspace(services, state, view, false)) {
             for (Step step : steps) {

@@ -3,8 +3,8 @@ package dev.tidemark.log.feed;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.store.LogSnapshot;
 import dev.tidemark.log.store.SegmentLog;
-import dev.tidemark.log.store.Snapshot;
 import dev.tidemark.log.store.StoredEntry;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
@@ -65,7 +65,7 @@ public final class FeedServer implements AutoCloseable {
     }
 
     /** Continues after {@code snapshot}. Only the state machine thread may call this. */
-    public void restoreSnapshot(Snapshot snapshot) {
+    public void restoreSnapshot(LogSnapshot snapshot) {
         acceptedEntries = new AcceptedEntries(log, snapshot.lastEntry().index(), snapshot.lastTimestamp());
         releasePolls();
     }

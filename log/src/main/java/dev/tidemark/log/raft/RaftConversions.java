@@ -8,8 +8,8 @@ import com.google.common.base.Verify;
 import com.google.common.net.HostAndPort;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.log.store.EntryId;
+import dev.tidemark.log.store.LogSnapshot;
 import dev.tidemark.log.store.Membership;
-import dev.tidemark.log.store.Snapshot;
 import dev.tidemark.transport.NodeAddress;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -53,7 +53,7 @@ final class RaftConversions {
         return data.array();
     }
 
-    static SnapshotMeta toMeta(Snapshot snapshot) {
+    static SnapshotMeta toMeta(LogSnapshot snapshot) {
         SnapshotMeta.Builder meta = SnapshotMeta.newBuilder()
                 .setLastIncludedTerm(snapshot.lastEntry().term())
                 .setLastIncludedIndex(snapshot.lastEntry().index());
@@ -62,8 +62,8 @@ final class RaftConversions {
         return meta.build();
     }
 
-    static Snapshot toSnapshot(SnapshotMeta meta, long lastTimestamp, Bytes state) {
-        return new Snapshot(
+    static LogSnapshot toSnapshot(SnapshotMeta meta, long lastTimestamp, Bytes state) {
+        return new LogSnapshot(
                 new EntryId(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()),
                 new Membership(toAddresses(meta.getPeersList()), toAddresses(meta.getOldPeersList())),
                 lastTimestamp,

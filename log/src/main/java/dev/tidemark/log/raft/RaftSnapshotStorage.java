@@ -8,7 +8,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.Message;
-import dev.tidemark.log.store.Snapshot;
+import dev.tidemark.log.store.LogSnapshot;
 import dev.tidemark.log.store.SnapshotFile;
 import java.util.Base64;
 import java.util.Set;
@@ -52,7 +52,7 @@ final class RaftSnapshotStorage implements SnapshotStorage {
 
     @Override
     public @Nullable SnapshotReader open() {
-        Snapshot snapshot = file.findSnapshot();
+        LogSnapshot snapshot = file.findSnapshot();
         return snapshot == null ? null : new Reader(snapshot);
     }
 
@@ -65,18 +65,18 @@ final class RaftSnapshotStorage implements SnapshotStorage {
 
     @Override
     public Copier startToCopyFrom(String uri, SnapshotCopierOptions options) {
-        return new Copier(Snapshot.CODEC.decode(Base64.getDecoder().decode(uri.substring(URI_PREFIX.length()))));
+        return new Copier(LogSnapshot.CODEC.decode(Base64.getDecoder().decode(uri.substring(URI_PREFIX.length()))));
     }
 
     /** A snapshot in memory. It consists of no files. */
     static final class Reader extends SnapshotReader {
-        private final Snapshot snapshot;
+        private final LogSnapshot snapshot;
 
-        Reader(Snapshot snapshot) {
+        Reader(LogSnapshot snapshot) {
             this.snapshot = snapshot;
         }
 
-        Snapshot getSnapshot() {
+        LogSnapshot getSnapshot() {
             return snapshot;
         }
 
@@ -87,7 +87,7 @@ final class RaftSnapshotStorage implements SnapshotStorage {
 
         @Override
         public String generateURIForCopy() {
-            return URI_PREFIX + Base64.getEncoder().encodeToString(Snapshot.CODEC.encode(snapshot));
+            return URI_PREFIX + Base64.getEncoder().encodeToString(LogSnapshot.CODEC.encode(snapshot));
         }
 
         @Override
@@ -119,9 +119,9 @@ final class RaftSnapshotStorage implements SnapshotStorage {
 
     /** Stores a received snapshot in {@link #join}, which JRaft calls without holding a lock. */
     final class Copier extends SnapshotCopier {
-        private final Snapshot snapshot;
+        private final LogSnapshot snapshot;
 
-        Copier(Snapshot snapshot) {
+        Copier(LogSnapshot snapshot) {
             this.snapshot = snapshot;
         }
 

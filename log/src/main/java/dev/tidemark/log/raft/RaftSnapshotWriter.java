@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.Message;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.log.store.Snapshot;
+import dev.tidemark.log.store.LogSnapshot;
 import dev.tidemark.log.store.SnapshotFile;
 import java.util.Objects;
 import java.util.Set;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds a captured snapshot, and stores it when JRaft closes the writer without an error. */
 final class RaftSnapshotWriter extends SnapshotWriter {
     private final SnapshotFile file;
-    private volatile @Nullable Snapshot snapshot;
+    private volatile @Nullable LogSnapshot snapshot;
 
     RaftSnapshotWriter(SnapshotFile file) {
         this.file = file;

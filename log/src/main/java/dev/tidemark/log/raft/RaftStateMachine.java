@@ -17,7 +17,7 @@ import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.LogStateMachine;
 import dev.tidemark.log.feed.EntryFormat;
 import dev.tidemark.log.feed.FeedServer;
-import dev.tidemark.log.store.Snapshot;
+import dev.tidemark.log.store.LogSnapshot;
 import dev.tidemark.log.store.StoredEntry;
 import dev.tidemark.transport.NodeAddress;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +111,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     @Override
     public boolean onSnapshotLoad(SnapshotReader reader) {
         runOrHalt(() -> {
-            Snapshot snapshot = ((RaftSnapshotStorage.Reader) reader).getSnapshot();
+            LogSnapshot snapshot = ((RaftSnapshotStorage.Reader) reader).getSnapshot();
             stateMachine.restoreSnapshot(snapshot.state());
             lastTimestamp = snapshot.lastTimestamp();
             feed.restoreSnapshot(snapshot);

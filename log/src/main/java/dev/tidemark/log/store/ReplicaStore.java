@@ -69,7 +69,7 @@ public final class ReplicaStore implements Closeable {
     /** Returns the latest durable membership, committed or not, or null if the replica has stored none. */
     public @Nullable Membership findMembership() {
         List<StoredEntry> entries = log.listMembershipEntries();
-        Snapshot snapshot = snapshotFile.findSnapshot();
+        LogSnapshot snapshot = snapshotFile.findSnapshot();
         if (!entries.isEmpty() && (snapshot == null || entries.getLast().getId().isAtLeast(snapshot.lastEntry()))) {
             return Membership.CODEC.decode(entries.getLast().payload());
         }

@@ -8,11 +8,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the latest {@link Snapshot} and replaces it atomically. Any thread may call any method. */
+/** Stores the latest {@link LogSnapshot} and replaces it atomically. Any thread may call any method. */
 public final class SnapshotFile {
     private final Path directory;
     private final Path file;
-    private volatile @Nullable Snapshot snapshot;
+    private volatile @Nullable LogSnapshot snapshot;
 
     SnapshotFile(Path directory, Quarantine quarantine) throws IOException {
         this.directory = directory;
@@ -22,26 +22,26 @@ public final class SnapshotFile {
             if (body == null) {
                 quarantine.moveFile(file, "its checksum is wrong");
             } else {
-                snapshot = Snapshot.CODEC.decode(body);
+                snapshot = LogSnapshot.CODEC.decode(body);
             }
         }
     }
 
-    public @Nullable Snapshot findSnapshot() {
+    public @Nullable LogSnapshot findSnapshot() {
         return snapshot;
     }
 
     /** Returns the id of the last entry that the snapshot covers. */
     public EntryId getLastEntry() {
-        Snapshot current = snapshot;
+        LogSnapshot current = snapshot;
         return current == null ? EntryId.ORIGIN : current.lastEntry();
     }
 
     /** Makes {@code next} durable before it returns. */
-    public synchronized void replaceSnapshot(Snapshot next) {
+    public synchronized void replaceSnapshot(LogSnapshot next) {
         Path temporaryFile = directory.resolve("snapshot.tmp");
         try (FileChannel channel = FileIo.openChannel(temporaryFile)) {
-            FileIo.writeFully(channel.truncate(0), FileIo.encodeFrame(Snapshot.CODEC.encode(next)), 0);
+            FileIo.writeFully(channel.truncate(0), FileIo.encodeFrame(LogSnapshot.CODEC.encode(next)), 0);
             channel.force(true);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             FileSync.syncPath(directory);

@@ -201,7 +201,7 @@ class ReplicaStoreTest {
     }
 
     private static void saveSnapshot(ReplicaStore store, long index) {
-        store.getSnapshotFile().replaceSnapshot(new Snapshot(new EntryId(1, index), MEMBERSHIP, index, Bytes.EMPTY));
+        store.getSnapshotFile().replaceSnapshot(new LogSnapshot(new EntryId(1, index), MEMBERSHIP, index, Bytes.EMPTY));
     }
 
     private static List<StoredEntry> appendBatch(SegmentLog log, long term, int count, int payloadBytes) {

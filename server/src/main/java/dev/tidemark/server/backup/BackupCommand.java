@@ -24,7 +24,7 @@ public final class BackupCommand {
         }
         try (AdminClient client = target.connect();
                 ClusterCoordinator coordinator = client.createCoordinator();
-                Snapshot snapshot = new Snapshot(client, coordinator)) {
+                BackupSnapshot snapshot = new BackupSnapshot(client, coordinator)) {
             AtomicFiles.write(file, stream -> {
                 DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream));
                 snapshot.writeBackup(output);

@@ -69,7 +69,7 @@ final class Restoration {
                 .forEach((sequenceId, allocatedCount) ->
                         client.proposeRecord(new ControlRecord.SequenceAdvanced(sequenceId, allocatedCount)));
         loadRows(file);
-        try (Snapshot snapshot = new Snapshot(client, coordinator)) {
+        try (BackupSnapshot snapshot = new BackupSnapshot(client, coordinator)) {
             if (!snapshot.computeDigests().equals(backup.digests())) {
                 throw new OperatorException(
                         "the restored rows differ from the backup; restore into a new cluster that no client writes to");

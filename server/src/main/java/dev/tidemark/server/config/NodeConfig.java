@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The validated settings of one node; {@link Setting} describes each.
+ * The validated settings of one node; {@link NodeSetting} describes each.
  *
  * @param security null only if the node listens on loopback
  */
@@ -46,31 +46,31 @@ public record NodeConfig(
     private static final int MAX_REPLICATION_FACTOR = 7;
 
     public static NodeConfig parse(Settings settings) {
-        String host = settings.getText(Setting.HOST);
-        String bindHost = settings.getText(Setting.BIND_HOST);
-        Path securityPath = settings.findPath(Setting.SECURITY_DIR);
+        String host = settings.getText(NodeSetting.HOST);
+        String bindHost = settings.getText(NodeSetting.BIND_HOST);
+        Path securityPath = settings.findPath(NodeSetting.SECURITY_DIR);
         if (securityPath == null) {
-            requireLoopback(settings, Setting.HOST);
-            requireLoopback(settings, Setting.BIND_HOST);
+            requireLoopback(settings, NodeSetting.HOST);
+            requireLoopback(settings, NodeSetting.BIND_HOST);
         }
         requireDistinctPorts(settings);
         return new NodeConfig(
-                settings.getNumber(Setting.ID, 1, Short.MAX_VALUE),
-                settings.getText(Setting.CLUSTER_NAME),
-                Objects.requireNonNull(settings.findPath(Setting.DATA_DIR)),
-                Set.copyOf(settings.getList(Setting.ROLES, text -> Role.valueOf(text.toUpperCase(Locale.ROOT)))),
-                new NodeAddress(host, settings.getPort(Setting.RPC_PORT)),
+                settings.getNumber(NodeSetting.ID, 1, Short.MAX_VALUE),
+                settings.getText(NodeSetting.CLUSTER_NAME),
+                Objects.requireNonNull(settings.findPath(NodeSetting.DATA_DIR)),
+                Set.copyOf(settings.getList(NodeSetting.ROLES, text -> Role.valueOf(text.toUpperCase(Locale.ROOT)))),
+                new NodeAddress(host, settings.getPort(NodeSetting.RPC_PORT)),
                 bindHost.isEmpty() ? host : bindHost,
-                settings.getPort(Setting.SQL_PORT),
-                new NodeAddress(settings.getText(Setting.HTTP_HOST), settings.getPort(Setting.HTTP_PORT)),
-                settings.getList(Setting.LOG_REPLICAS, Settings::parseAddress),
-                settings.getList(Setting.SEEDS, Settings::parseAddress),
-                settings.getList(Setting.PEER_ROUTES, Settings::parseRoute).stream()
+                settings.getPort(NodeSetting.SQL_PORT),
+                new NodeAddress(settings.getText(NodeSetting.HTTP_HOST), settings.getPort(NodeSetting.HTTP_PORT)),
+                settings.getList(NodeSetting.LOG_REPLICAS, Settings::parseAddress),
+                settings.getList(NodeSetting.SEEDS, Settings::parseAddress),
+                settings.getList(NodeSetting.PEER_ROUTES, Settings::parseRoute).stream()
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, last) -> last)),
                 securityPath == null ? null : new SecurityDirectory(securityPath),
                 parseControlOptions(settings),
-                settings.getNumber(Setting.MAX_SESSIONS, 1, Integer.MAX_VALUE),
-                settings.findPath(Setting.PID_FILE));
+                settings.getNumber(NodeSetting.MAX_SESSIONS, 1, Integer.MAX_VALUE),
+                settings.findPath(NodeSetting.PID_FILE));
     }
 
     public static List<String> formatRoles(Collection<Role> roles) {
@@ -101,15 +101,15 @@ public record NodeConfig(
 
     private static ControlOptions parseControlOptions(Settings settings) {
         return new ControlOptions(
-                settings.getNumber(Setting.INITIAL_WORKERS, 1, Short.MAX_VALUE),
-                settings.getNumber(Setting.PARTITIONS, 0, MAX_PARTITION_COUNT),
-                settings.getNumber(Setting.REPLICATION_FACTOR, 1, MAX_REPLICATION_FACTOR),
-                settings.getSeconds(Setting.WORKER_DOWN_SECONDS),
-                settings.getSeconds(Setting.HISTORY_RETENTION_SECONDS),
-                settings.getSeconds(Setting.OUTCOME_RETENTION_SECONDS));
+                settings.getNumber(NodeSetting.INITIAL_WORKERS, 1, Short.MAX_VALUE),
+                settings.getNumber(NodeSetting.PARTITIONS, 0, MAX_PARTITION_COUNT),
+                settings.getNumber(NodeSetting.REPLICATION_FACTOR, 1, MAX_REPLICATION_FACTOR),
+                settings.getSeconds(NodeSetting.WORKER_DOWN_SECONDS),
+                settings.getSeconds(NodeSetting.HISTORY_RETENTION_SECONDS),
+                settings.getSeconds(NodeSetting.OUTCOME_RETENTION_SECONDS));
     }
 
-    private static void requireLoopback(Settings settings, Setting setting) {
+    private static void requireLoopback(Settings settings, NodeSetting setting) {
         String host = settings.getText(setting);
         try {
             if (!host.isEmpty()
@@ -126,7 +126,7 @@ public record NodeConfig(
 
     private static void requireDistinctPorts(Settings settings) {
         Set<Integer> ports = new HashSet<>();
-        for (Setting setting : List.of(Setting.SQL_PORT, Setting.RPC_PORT, Setting.HTTP_PORT)) {
+        for (NodeSetting setting : List.of(NodeSetting.SQL_PORT, NodeSetting.RPC_PORT, NodeSetting.HTTP_PORT)) {
             if (!ports.add(settings.getPort(setting))) {
                 throw settings.createError(setting, "is also another port of this node");
             }

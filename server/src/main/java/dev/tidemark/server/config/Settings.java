@@ -28,10 +28,10 @@ public final class Settings {
     private static final int MAX_PORT = 65_535;
     private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
 
-    private final Map<Setting, String> values = new EnumMap<>(Setting.class);
+    private final Map<NodeSetting, String> values = new EnumMap<>(NodeSetting.class);
 
     /** For the values that come from a file, the directory to which a path in them is relative. */
-    private final Map<Setting, Path> baseDirectories = new EnumMap<>(Setting.class);
+    private final Map<NodeSetting, Path> baseDirectories = new EnumMap<>(NodeSetting.class);
 
     /** Reads a UTF-8 file in the Java properties format. */
     public static Settings load(Path file) {
@@ -44,7 +44,7 @@ public final class Settings {
         Settings settings = new Settings();
         properties
                 .stringPropertyNames()
-                .forEach(key -> settings.set(Setting.parseKey(key), properties.getProperty(key)));
+                .forEach(key -> settings.set(NodeSetting.parseKey(key), properties.getProperty(key)));
         settings.values.keySet().forEach(setting -> settings.baseDirectories.put(setting, file.resolveSibling(".")));
         return settings;
     }
@@ -58,7 +58,7 @@ public final class Settings {
     }
 
     /** Sets {@code setting} to the text of {@code value}, or of its elements if it is a collection. */
-    public Settings set(Setting setting, Object value) {
+    public Settings set(NodeSetting setting, Object value) {
         baseDirectories.remove(setting);
         values.put(
                 setting,
@@ -68,7 +68,7 @@ public final class Settings {
         return this;
     }
 
-    String getText(Setting setting) {
+    String getText(NodeSetting setting) {
         String text = values.getOrDefault(setting, "");
         String defaultValue = setting.getDefaultValue();
         if (!text.isEmpty()) {
@@ -81,7 +81,7 @@ public final class Settings {
         return defaultValue;
     }
 
-    int getNumber(Setting setting, int minimum, int maximum) {
+    int getNumber(NodeSetting setting, int minimum, int maximum) {
         Integer number = Ints.tryParse(getText(setting));
         if (number == null || number < minimum || number > maximum) {
             throw createError(setting, "is not an integer from %d to %d".formatted(minimum, maximum));
@@ -89,16 +89,16 @@ public final class Settings {
         return number;
     }
 
-    int getPort(Setting setting) {
+    int getPort(NodeSetting setting) {
         return getNumber(setting, 1, MAX_PORT);
     }
 
-    Duration getSeconds(Setting setting) {
+    Duration getSeconds(NodeSetting setting) {
         return Duration.ofSeconds(getNumber(setting, 1, Integer.MAX_VALUE));
     }
 
     @Nullable
-    Path findPath(Setting setting) {
+    Path findPath(NodeSetting setting) {
         String text = getText(setting);
         return text.isEmpty()
                 ? null
@@ -110,7 +110,7 @@ public final class Settings {
     }
 
     /** Converts each element with {@code parser}, which throws {@link IllegalArgumentException} to reject one. */
-    <T> List<T> getList(Setting setting, Function<String, T> parser) {
+    <T> List<T> getList(NodeSetting setting, Function<String, T> parser) {
         List<T> elements = new ArrayList<>();
         for (String text : LIST_SPLITTER.split(getText(setting))) {
             T element;
@@ -130,7 +130,7 @@ public final class Settings {
         return List.copyOf(elements);
     }
 
-    OperatorException createError(Setting setting, String problem) {
+    OperatorException createError(NodeSetting setting, String problem) {
         return new OperatorException(
                 "setting '%s' = '%s' %s; set it to %s",
                 setting.getKey(), getText(setting), problem, setting.getDescription());

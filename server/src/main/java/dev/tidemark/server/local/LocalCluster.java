@@ -3,7 +3,7 @@ package dev.tidemark.server.local;
 import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.config.NodeConfig;
-import dev.tidemark.server.config.Setting;
+import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.security.Credentials;
 import dev.tidemark.server.security.SecurityDirectory;
@@ -112,14 +112,14 @@ public final class LocalCluster {
         for (int id = 1; id <= layout.size(); id++) {
             LocalNode node = new LocalNode(directory, id);
             Settings settings = new Settings()
-                    .set(Setting.CLUSTER_NAME, clusterName)
-                    .set(Setting.LOG_REPLICAS, logReplicas)
+                    .set(NodeSetting.CLUSTER_NAME, clusterName)
+                    .set(NodeSetting.LOG_REPLICAS, logReplicas)
                     .set(
-                            Setting.INITIAL_WORKERS,
+                            NodeSetting.INITIAL_WORKERS,
                             layout.stream()
                                     .filter(roles -> roles.contains(Role.WORKER))
                                     .count())
-                    .set(Setting.SECURITY_DIR, securityPath);
+                    .set(NodeSetting.SECURITY_DIR, securityPath);
             files.put(node, identifyNode(settings, node, layout.get(id - 1), basePort));
         }
         saveSettings(files, overrides);
@@ -153,7 +153,7 @@ public final class LocalCluster {
         LocalNode template = getNodes().getFirst();
         LocalNode node = new LocalNode(directory, id);
         Settings settings = identifyNode(Settings.load(template.getConfigFile()), node, roles, getBasePort())
-                .set(Setting.PEER_ROUTES, "");
+                .set(NodeSetting.PEER_ROUTES, "");
         saveSettings(Map.of(node, settings), List.of());
         Files.writeString(node.getJvmOptionsFile(), Files.readString(template.getJvmOptionsFile()));
         List<String> seeds = getNodes().stream()
@@ -161,7 +161,7 @@ public final class LocalCluster {
                 .filter(config -> config.hasRole(Role.LOG))
                 .map(config -> config.address().toString())
                 .toList();
-        applyOverrides(List.of(new SettingOverride(null, Setting.SEEDS, String.join(",", seeds))));
+        applyOverrides(List.of(new SettingOverride(null, NodeSetting.SEEDS, String.join(",", seeds))));
         return node;
     }
 
@@ -192,13 +192,13 @@ public final class LocalCluster {
 
     private Settings identifyNode(Settings settings, LocalNode node, Set<Role> roles, int basePort) {
         int sqlPort = getSqlPort(basePort, node.id());
-        return settings.set(Setting.ID, node.id())
-                .set(Setting.ROLES, NodeConfig.formatRoles(roles))
-                .set(Setting.DATA_DIR, makeRelative(node.getDataDirectory()))
-                .set(Setting.PID_FILE, makeRelative(node.getPidFile()))
-                .set(Setting.SQL_PORT, sqlPort)
-                .set(Setting.RPC_PORT, sqlPort + 1)
-                .set(Setting.HTTP_PORT, sqlPort + 2);
+        return settings.set(NodeSetting.ID, node.id())
+                .set(NodeSetting.ROLES, NodeConfig.formatRoles(roles))
+                .set(NodeSetting.DATA_DIR, makeRelative(node.getDataDirectory()))
+                .set(NodeSetting.PID_FILE, makeRelative(node.getPidFile()))
+                .set(NodeSetting.SQL_PORT, sqlPort)
+                .set(NodeSetting.RPC_PORT, sqlPort + 1)
+                .set(NodeSetting.HTTP_PORT, sqlPort + 2);
     }
 
     /** Paths in the configuration are relative, so that a moved or copied cluster uses its own files. */

@@ -1,13 +1,13 @@
 package dev.tidemark.server.local;
 
 import dev.tidemark.server.OperatorException;
-import dev.tidemark.server.config.Setting;
+import dev.tidemark.server.config.NodeSetting;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A setting's value for one node, or for all if {@code nodeId} is null. */
-public record SettingOverride(@Nullable Integer nodeId, Setting setting, String value) {
+public record SettingOverride(@Nullable Integer nodeId, NodeSetting setting, String value) {
     private static final Pattern SYNTAX = Pattern.compile("(?:(\\d{1,5}):)?([^=]+)=(.*)");
 
     /** Parses {@code [ID:]KEY=VALUE}. */
@@ -18,7 +18,7 @@ public record SettingOverride(@Nullable Integer nodeId, Setting setting, String 
         }
         String id = matcher.group(1);
         return new SettingOverride(
-                id == null ? null : Integer.valueOf(id), Setting.parseKey(matcher.group(2)), matcher.group(3));
+                id == null ? null : Integer.valueOf(id), NodeSetting.parseKey(matcher.group(2)), matcher.group(3));
     }
 
     boolean appliesTo(int id) {

@@ -3,7 +3,7 @@ package dev.tidemark.server.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.server.config.NodeConfig;
-import dev.tidemark.server.config.Setting;
+import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Settings settings = configFile == null ? new Settings() : Settings.load(configFile);
-        for (Setting setting : Setting.values()) {
+        for (NodeSetting setting : NodeSetting.values()) {
             String value = Objects.requireNonNull(spec)
                     .findOption("--" + setting.getKey())
                     .getValue();
@@ -72,11 +72,11 @@ public final class NodeCommand implements Callable<Integer> {
         Uninterruptibles.joinUninterruptibly(closer, SHUTDOWN_TIMEOUT);
     }
 
-    /** Adds a flag for each {@link Setting}. */
+    /** Adds a flag for each {@link NodeSetting}. */
     static final class SettingFlags implements IModelTransformer {
         @Override
         public CommandSpec transform(CommandSpec command) {
-            for (Setting setting : Setting.values()) {
+            for (NodeSetting setting : NodeSetting.values()) {
                 String defaultValue = setting.getDefaultValue();
                 String note = defaultValue == null
                         ? " (required)"

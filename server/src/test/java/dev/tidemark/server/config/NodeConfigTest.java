@@ -33,15 +33,15 @@ class NodeConfigTest {
             sql_port     | 1                   | unknown setting 'sql_port'; use one of: id,
             """)
     void namesTheSettingAndTheFix(String key, String value, String expectedMessage) {
-        assertThatThrownBy(() -> NodeConfig.parse(TestSettings.create(directory).set(Setting.parseKey(key), value)))
+        assertThatThrownBy(() -> NodeConfig.parse(TestSettings.create(directory).set(NodeSetting.parseKey(key), value)))
                 .isInstanceOf(OperatorException.class)
                 .hasMessageContaining(expectedMessage);
     }
 
     @Test
     void readsWhatItSaves() throws IOException {
-        Settings settings =
-                TestSettings.create(directory.resolve("données \\ #1")).set(Setting.PEER_ROUTES, "localhost:1=[::1]:2");
+        Settings settings = TestSettings.create(directory.resolve("données \\ #1"))
+                .set(NodeSetting.PEER_ROUTES, "localhost:1=[::1]:2");
         settings.save(directory.resolve("node.properties"));
         assertThat(NodeConfig.parse(Settings.load(directory.resolve("node.properties"))))
                 .isEqualTo(NodeConfig.parse(settings));
@@ -51,7 +51,7 @@ class NodeConfigTest {
     void resolvesPathsAgainstTheDirectoryOfTheirSource() throws IOException {
         Path file = directory.resolve("conf/node.properties");
         TestSettings.create(Path.of("../data")).save(file);
-        NodeConfig config = NodeConfig.parse(Settings.load(file).set(Setting.PID_FILE, "node.pid"));
+        NodeConfig config = NodeConfig.parse(Settings.load(file).set(NodeSetting.PID_FILE, "node.pid"));
         assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
         assertThat(config.pidFile()).isEqualTo(Path.of("node.pid").toAbsolutePath());
     }
@@ -65,7 +65,7 @@ class NodeConfigTest {
     @Test
     void documentsEverySetting() throws IOException {
         assertThat(Files.readString(Path.of("../docs/configuration.md")))
-                .contains(Stream.of(Setting.values())
+                .contains(Stream.of(NodeSetting.values())
                         .map(setting -> "| `" + setting.getKey() + "` |")
                         .toList());
     }

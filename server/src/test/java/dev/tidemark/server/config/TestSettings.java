@@ -8,9 +8,9 @@ public final class TestSettings {
 
     public static Settings create(Path dataDirectory) {
         return new Settings()
-                .set(Setting.ID, 1)
-                .set(Setting.CLUSTER_NAME, "test")
-                .set(Setting.DATA_DIR, dataDirectory)
-                .set(Setting.LOG_REPLICAS, "127.0.0.1:7433");
+                .set(NodeSetting.ID, 1)
+                .set(NodeSetting.CLUSTER_NAME, "test")
+                .set(NodeSetting.DATA_DIR, dataDirectory)
+                .set(NodeSetting.LOG_REPLICAS, "127.0.0.1:7433");
     }
 }

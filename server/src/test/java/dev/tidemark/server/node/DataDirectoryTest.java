@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.server.config.NodeConfig;
-import dev.tidemark.server.config.Setting;
+import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.config.TestSettings;
 import java.io.IOException;
@@ -29,9 +29,9 @@ class DataDirectoryTest {
 
     @Test
     void refusesTheDataOfAnotherClusterOrNode() {
-        assertThatThrownBy(() -> open(TestSettings.create(path).set(Setting.CLUSTER_NAME, "other")))
+        assertThatThrownBy(() -> open(TestSettings.create(path).set(NodeSetting.CLUSTER_NAME, "other")))
                 .hasMessageContainingAll("cluster-name=test", "cluster-name=other");
-        assertThatThrownBy(() -> open(TestSettings.create(path).set(Setting.ID, 2)))
+        assertThatThrownBy(() -> open(TestSettings.create(path).set(NodeSetting.ID, 2)))
                 .hasMessageContainingAll("id=1", "id=2");
     }
 

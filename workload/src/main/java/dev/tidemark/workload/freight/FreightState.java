@@ -13,21 +13,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that all sessions of a run share. */
 record FreightState(
-        Dataset dataset, GeneratorShare share, VersionLedger versions, TableLedger tables, Violations violations) {
+        Dataset dataset, GeneratorShare share, VersionTracker versions, TableTracker tables, Violations violations) {
     private static final Sql CHANGED_VERSIONS = Sql.of("SELECT id, version FROM shipments WHERE version <> 0");
     private static final String JOIN_VIEW = "held_shipments";
     private static final long MAX_SAMPLED_ID = 200_000;
 
-    /** Initializes the ledgers from the tables, so that a run can follow earlier runs without a new load. */
+    /** Initializes the trackers from the tables, so that a run can follow earlier runs without a new load. */
     static FreightState readInitialState(
             RetryingClient client, Dataset dataset, GeneratorShare share, Violations violations) throws SQLException {
-        VersionLedger versions = new VersionLedger(dataset.shipmentCount(), violations);
+        VersionTracker versions = new VersionTracker(dataset.shipmentCount(), violations);
         client.streamRows(CHANGED_VERSIONS, row -> versions.setInitialVersion(row.getInt(1), row.getInt(2)));
         return new FreightState(
                 dataset,
                 share,
                 versions,
-                new TableLedger(dataset, share, TableLedger.Totals.readTotals(client, dataset)),
+                new TableTracker(dataset, share, TableTracker.Totals.readTotals(client, dataset)),
                 violations);
     }
 
@@ -45,8 +45,8 @@ record FreightState(
         }
     }
 
-    /** Compares the tables with the ledgers and the views with their queries, after all writes have ended. */
-    void checkFinalState(RetryingClient client, List<TableLedger.Changes> changes) throws SQLException {
+    /** Compares the tables with the trackers and the views with their queries, after all writes have ended. */
+    void checkFinalState(RetryingClient client, List<TableTracker.Changes> changes) throws SQLException {
         int[] storedVersions = new int[dataset.shipmentCount() + 1];
         client.streamRows(CHANGED_VERSIONS, row -> storedVersions[row.getInt(1)] = row.getInt(2));
         versions.checkFinalVersions(storedVersions, id -> share.ownsShipment(dataset, id));

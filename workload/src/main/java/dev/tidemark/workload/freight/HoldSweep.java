@@ -64,7 +64,7 @@ final class HoldSweep {
         recorder.startPhase(Phase.BEFORE_SWEEP, System.nanoTime());
         prepareHolds();
         prepared = false;
-        SweepLedger ledger = new SweepLedger(dataset.getBackdatedHoldCount(), violations);
+        SweepTracker tracker = new SweepTracker(dataset.getBackdatedHoldCount(), violations);
         OpenLoop writers = new OpenLoop(recorder, violations);
         double writerRate = 1000 / options.holdIntervalMillis;
         for (RetryingClient writerClient : writerClients) {
@@ -73,7 +73,7 @@ final class HoldSweep {
             writers.startSession(
                     writerClient,
                     ArrivalSchedule.createPeriodic(startNanos, writerRate),
-                    () -> createHoldUpdate(ledger, random),
+                    () -> createHoldUpdate(tracker, random),
                     random);
         }
         long deletedCount;
@@ -81,24 +81,24 @@ final class HoldSweep {
         long unsentCount;
         try {
             Uninterruptibles.sleepUninterruptibly(WRITER_LEAD_TIME);
-            ledger.setState(SweepLedger.State.SENT);
+            tracker.setState(SweepTracker.State.SENT);
             long startNanos = System.nanoTime();
             recorder.startPhase(Phase.SWEEP, startNanos);
             deletedCount = client.write(SWEEP).rowCount();
             elapsedNanos = System.nanoTime() - startNanos;
-            ledger.setState(SweepLedger.State.ACKNOWLEDGED);
+            tracker.setState(SweepTracker.State.ACKNOWLEDGED);
             recorder.startPhase(Phase.AFTER_SWEEP, startNanos + elapsedNanos);
             Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(options.afterSweepSeconds));
         } finally {
             recorder.startPhase(Phase.BEFORE_SWEEP, System.nanoTime());
             unsentCount = writers.stopSessions();
         }
-        ledger.checkSweep(deletedCount, client.readIds(Sql.of("SELECT id FROM holds WHERE id <= ?", backdatedCount)));
+        tracker.checkSweep(deletedCount, client.readIds(Sql.of("SELECT id FROM holds WHERE id <= ?", backdatedCount)));
         return new SweepResult(deletedCount, TimeUnit.NANOSECONDS.toMillis(elapsedNanos) / 1e3, unsentCount);
     }
 
     /** One update in four renews the hold, which removes it from the sweep's predicate. */
-    private RequestSource.Request createHoldUpdate(SweepLedger ledger, RandomGenerator random) {
+    private RequestSource.Request createHoldUpdate(SweepTracker tracker, RandomGenerator random) {
         int holdId = random.nextInt(dataset.holdCount()) + 1;
         boolean renews = random.nextInt(4) == 0;
         Sql update = Sql.of(
@@ -108,8 +108,8 @@ final class HoldSweep {
                 Dataset.drawElement(Dataset.HOLD_REASONS, random),
                 (long) holdId);
         return new RequestSource.Request(RequestKind.HOLD_UPDATE, writer -> {
-            SweepLedger.State stateAtSend = ledger.getState();
-            ledger.recordUpdate(
+            SweepTracker.State stateAtSend = tracker.getState();
+            tracker.recordUpdate(
                     holdId, renews, stateAtSend, writer.write(update).rowCount());
         });
     }

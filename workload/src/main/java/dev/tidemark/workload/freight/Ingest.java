@@ -32,7 +32,7 @@ final class Ingest implements RequestSource {
     /** Returns the request that deletes the events beyond the retention period. */
     static Request createExpiry(FreightState state) {
         return new Request(RequestKind.EXPIRY, client -> {
-            TableLedger tables = state.tables();
+            TableTracker tables = state.tables();
             long cutoffId = tables.eventIds.getLastId() - state.dataset().eventCount();
             Sql delete = Sql.of(
                     "DELETE FROM shipment_events WHERE recorded_at <= ?",

@@ -116,7 +116,7 @@ public final class RunFreightCommand implements Callable<Integer> {
             }
             System.err.println("Verifying the final state");
             state.checkFinalState(
-                    client, generators.exchangeValues("end", state.tables().getChanges(), TableLedger.Changes.class));
+                    client, generators.exchangeValues("end", state.tables().getChanges(), TableTracker.Changes.class));
             GeneratorResult own = new GeneratorResult(
                     share.index(),
                     recorder.encodeTotals(),

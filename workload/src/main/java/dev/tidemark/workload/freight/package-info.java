@@ -2,7 +2,7 @@
  * The {@code freight} workload: corrections, pipelines and reads of shipments under live ingest, and a sweep of holds.
  *
  * <p>{@link dev.tidemark.workload.freight.Dataset} makes row properties a function of the row id, so the expected row
- * count of nearly every statement is known without a replay. The ledgers track what was sent and acknowledged, check
+ * count of nearly every statement is known without a replay. The trackers track what was sent and acknowledged, check
  * each response against it, and are compared with the tables after the run.
  */
 @NullMarked

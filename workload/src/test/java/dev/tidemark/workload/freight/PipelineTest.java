@@ -34,13 +34,13 @@ class PipelineTest {
     @Test
     void detectsLeakedAndLostStatements() {
         Violations violations = new Violations();
-        TableLedger ledger = new TableLedger(
+        TableTracker tracker = new TableTracker(
                 Dataset.createScaled(0.001, null, 1, true),
                 new GeneratorShare(0, 1),
-                new TableLedger.Totals(0, 0, 0, 0, 0, 0, 99));
-        ledger.recordCommittedOrder(100);
-        ledger.recordCommittedOrder(101);
-        ledger.checkOrders(BitSet.valueOf(new long[] {0b101}), violations);
+                new TableTracker.Totals(0, 0, 0, 0, 0, 0, 99));
+        tracker.recordCommittedOrder(100);
+        tracker.recordCommittedOrder(101);
+        tracker.checkOrders(BitSet.valueOf(new long[] {0b101}), violations);
         assertThat(violations.getMessages())
                 .satisfiesExactly(
                         message -> assertThat(message).startsWith("pipeline_leak: order 102"),

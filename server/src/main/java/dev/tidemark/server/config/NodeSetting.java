@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every setting of a node. Each is a key of the configuration file and a flag of {@code tidemark node}. */
-public enum Setting {
+public enum NodeSetting {
     ID(null, "a positive number that no other node of the cluster has or had"),
     CLUSTER_NAME(null, "a name that all nodes of this cluster and no others use"),
     DATA_DIR(null, "the directory for this node's data"),
@@ -35,18 +35,18 @@ public enum Setting {
     private final @Nullable String defaultValue;
     private final String description;
 
-    Setting(@Nullable String defaultValue, String description) {
+    NodeSetting(@Nullable String defaultValue, String description) {
         this.defaultValue = defaultValue;
         this.description = description;
     }
 
-    public static Setting parseKey(String key) {
+    public static NodeSetting parseKey(String key) {
         return Stream.of(values())
                 .filter(setting -> setting.getKey().equals(key))
                 .findFirst()
                 .orElseThrow(() -> new OperatorException(
                         "unknown setting '%s'; use one of: %s",
-                        key, Stream.of(values()).map(Setting::getKey).collect(Collectors.joining(", "))));
+                        key, Stream.of(values()).map(NodeSetting::getKey).collect(Collectors.joining(", "))));
     }
 
     public String getKey() {

@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
  * The bounds on each shipment's {@code version} that follow from what was sent and acknowledged. Every write to a
  * shipment increments its version, so the version counts the applied writes. Thread-safe; 12 bytes per shipment.
  */
-final class VersionLedger {
+final class VersionTracker {
     private static final int RECENT_VERSIONS_BITS = 20;
 
     private final AtomicIntegerArray sent;
@@ -23,7 +23,7 @@ final class VersionLedger {
      */
     private final AtomicLongArray recentVersions = new AtomicLongArray(1 << RECENT_VERSIONS_BITS);
 
-    VersionLedger(int shipmentCount, Violations violations) {
+    VersionTracker(int shipmentCount, Violations violations) {
         this.sent = new AtomicIntegerArray(shipmentCount + 1);
         this.acknowledged = new AtomicIntegerArray(shipmentCount + 1);
         this.observed = new AtomicIntegerArray(shipmentCount + 1);

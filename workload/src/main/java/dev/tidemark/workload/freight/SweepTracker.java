@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * either precedes the sweep, and the hold survives, or follows it, and changes no row. A sweep that commits a stale
  * change set deletes a renewed hold. Thread-safe.
  */
-final class SweepLedger {
+final class SweepTracker {
     private final int backdatedCount;
     private final Violations violations;
     private final BitSet renewed = new BitSet();
@@ -24,7 +24,7 @@ final class SweepLedger {
         ACKNOWLEDGED
     }
 
-    SweepLedger(int backdatedCount, Violations violations) {
+    SweepTracker(int backdatedCount, Violations violations) {
         this.backdatedCount = backdatedCount;
         this.violations = violations;
     }

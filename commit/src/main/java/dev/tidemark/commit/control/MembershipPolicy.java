@@ -15,10 +15,10 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** The rules by which nodes join the cluster and give up roles. */
-final class Membership {
+final class MembershipPolicy {
     private static final int MIN_LOG_REPLICA_COUNT = 3;
 
-    private Membership() {}
+    private MembershipPolicy() {}
 
     /** Refuses a node whose configuration contradicts what the topology records for its id or address. */
     static void checkConfiguration(Topology topology, Node node) {

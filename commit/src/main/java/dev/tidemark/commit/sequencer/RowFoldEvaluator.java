@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A statement changes no row but those that it evaluates, so a row that is not stale looks the same to every statement as it
  * did on the gateway.
  */
-final class RowFolder {
+final class RowFoldEvaluator {
     private static final int MAX_EVALUATED_BYTES = Math.min(2 * RequestLimits.DEFAULT.maxBytes(), Limits.MAX_ROW_BYTES);
 
     private final Tail tail;
@@ -62,7 +62,7 @@ final class RowFolder {
     /** The current version of a stale row, or null if that is absent. */
     private record StaleRow(Bytes key, @Nullable Row row, boolean satisfiesCondition) {}
 
-    RowFolder(
+    RowFoldEvaluator(
             Tail tail,
             PlanRegistry plans,
             ContentionTracker contention,
@@ -78,7 +78,7 @@ final class RowFolder {
     }
 
     /** Returns null if the statements must be evaluated as a whole: one fails, changes a key, may insert a stale one, is discarded and has a stale row, or gives another result than its client received. */
-    Folder.@Nullable Result foldRows() {
+    FoldEvaluator.@Nullable Result foldRows() {
         List<EncodedEffect> effects = new ArrayList<>(request.statements().size());
         for (StatementRequest statement : request.statements()) {
             EncodedEffect effect = foldStatement(
@@ -88,7 +88,7 @@ final class RowFolder {
             }
             effects.add(effect);
         }
-        return new Folder.Result(effects, null, List.of(), updateCount);
+        return new FoldEvaluator.Result(effects, null, List.of(), updateCount);
     }
 
     private @Nullable EncodedEffect foldStatement(StatementRequest statement, boolean hasSuccessor) {

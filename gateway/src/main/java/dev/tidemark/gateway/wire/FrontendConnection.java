@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects a channel to the one thread that blocks on it. Both directions are bounded, by TCP flow control. */
-public final class ClientConnection extends ChannelInboundHandlerAdapter {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+public final class FrontendConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FrontendConnection.class);
 
     /** The socket is not read while this many bytes wait for the session. */
     private static final int MAX_QUEUED_INPUT_BYTES = 128 << 10;
@@ -53,7 +53,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private volatile boolean readingSuspended;
 
     /** The input that waits for the session counts in {@code memory}, which the connection closes. */
-    public ClientConnection(Channel channel, MemoryContext memory) {
+    public FrontendConnection(Channel channel, MemoryContext memory) {
         this.channel = channel;
         this.memory = memory;
         addCloseListener(memory::close);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any thread may call any method. There is no synchronization, because every choice gives a correct result.
  */
-final class SettlingWindow {
+final class SnapshotDelay {
     static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     static final long MAX_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(48);
 
@@ -20,8 +20,8 @@ final class SettlingWindow {
     private volatile @Nullable Period period;
     private volatile long lastStagedTimestamp;
 
-    /** {@code candidateTimestamp} was the latest at {@code startNanos}, and {@code settledTimestamp} one period earlier. */
-    private record Period(long catalogVersion, long settledTimestamp, long candidateTimestamp, long startNanos) {}
+    /** {@code candidateTimestamp} was the latest at {@code startNanos}, and {@code delayedTimestamp} one period earlier. */
+    private record Period(long catalogVersion, long delayedTimestamp, long candidateTimestamp, long startNanos) {}
 
     /** Notes a commit that is too large to fold, so that the next write of its session always starts after it. */
     void recordStagedCommit(long timestamp) {
@@ -29,7 +29,7 @@ final class SettlingWindow {
     }
 
     /** Returns {@code latest} or an earlier view with its catalog. {@code sessionTimestamp} is the session's last commit. */
-    ClusterView chooseView(ClusterView latest, long sessionTimestamp, long slowReadNanos, long nowNanos) {
+    ClusterSnapshot chooseSnapshot(ClusterSnapshot latest, long sessionTimestamp, long slowReadNanos, long nowNanos) {
         long periodNanos = Math.clamp(slowReadNanos, MIN_PERIOD_NANOS, MAX_PERIOD_NANOS);
         long catalogVersion = latest.catalog().version();
         Period current = period;
@@ -44,7 +44,7 @@ final class SettlingWindow {
             period = current;
         }
         boolean followsSession = periodNanos <= LAGGING_PERIOD_NANOS || sessionTimestamp == lastStagedTimestamp;
-        long timestamp = Math.max(followsSession ? sessionTimestamp : 0, current.settledTimestamp());
+        long timestamp = Math.max(followsSession ? sessionTimestamp : 0, current.delayedTimestamp());
         return latest.withTimestamp(Math.min(latest.timestamp(), timestamp));
     }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The sequencer's picture of the log: the cluster state and the tail as they will be once its entries commit, and those
  * entries. Every write goes through this class, which keeps the three consistent.
  */
-final class Ledger {
+final class EntryWriter {
     /** An entry ends after the request that takes it past this size. */
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
 
@@ -42,7 +42,7 @@ final class Ledger {
     private ClusterState state;
     private boolean mustEndEntry;
 
-    Ledger(ClusterState state, BatchBuilder builder, Tail tail) {
+    EntryWriter(ClusterState state, BatchBuilder builder, Tail tail) {
         this.state = state;
         this.builder = builder;
         this.tail = tail;
@@ -73,7 +73,7 @@ final class Ledger {
     }
 
     /** Appends the transactions of {@code request} up to its last commit point that {@code result} reaches, and returns their timestamps. */
-    List<Long> appendTransactions(CommitRequest request, Folder.Result result) {
+    List<Long> appendTransactions(CommitRequest request, FoldEvaluator.Result result) {
         List<TransactionEnd> transactions = request.transactions();
         int committedCount = transactions.size();
         while (committedCount > 0 && !isReached(transactions.get(committedCount - 1), result)) {
@@ -202,7 +202,7 @@ final class Ledger {
         corrections.forEach(chunk -> tail.invalidateTable(chunk.tableId(), getLastTimestamp()));
     }
 
-    private static boolean isReached(TransactionEnd transaction, Folder.Result result) {
+    private static boolean isReached(TransactionEnd transaction, FoldEvaluator.Result result) {
         return transaction.commitPoint()
                 && transaction.endIndex() <= result.effects().size();
     }

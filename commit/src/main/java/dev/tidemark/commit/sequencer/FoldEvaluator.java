@@ -45,8 +45,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Brings a commit request from its read timestamp to the end of the tail, with the evaluator that gateways use. */
-final class Folder {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Folder.class);
+final class FoldEvaluator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FoldEvaluator.class);
 
     private final Tail tail;
     private final ContentionTracker contention;
@@ -90,7 +90,7 @@ final class Folder {
         }
     }
 
-    Folder(Tail tail, PlanRegistry plans, ContentionTracker contention) {
+    FoldEvaluator(Tail tail, PlanRegistry plans, ContentionTracker contention) {
         this.tail = tail;
         this.plans = plans;
         heads = new QueueHeadCache(tail);
@@ -195,7 +195,7 @@ final class Folder {
     }
 
     private @Nullable Result foldByRow(CommitRequest request, Catalog catalog, long timestamp, FoldBudgets budgets) {
-        Result result = new RowFolder(tail, plans, contention, request, catalog, budgets).foldRows();
+        Result result = new RowFoldEvaluator(tail, plans, contention, request, catalog, budgets).foldRows();
         return result != null ? result : reevaluateRequest(request, catalog, timestamp, budgets);
     }
 

@@ -33,7 +33,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's state at one timestamp, which stays readable until the snapshot is closed. */
-final class Snapshot implements AutoCloseable {
+final class BackupSnapshot implements AutoCloseable {
     /** Each block is restored as one transaction, which should be small enough to need no stage. */
     private static final int MAX_BLOCK_ROW_COUNT = 4_000;
 
@@ -48,7 +48,7 @@ final class Snapshot implements AutoCloseable {
             Thread.ofPlatform().daemon().factory());
 
     /** The snapshot includes every transaction that committed before this call. */
-    Snapshot(AdminClient client, ClusterCoordinator coordinator) {
+    BackupSnapshot(AdminClient client, ClusterCoordinator coordinator) {
         this.coordinator = coordinator;
         Cancellation cancellation = new Cancellation();
         long minTimestamp = coordinator.readLatestTimestamp(cancellation);

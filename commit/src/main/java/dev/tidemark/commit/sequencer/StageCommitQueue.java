@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  *
  * <p>It also keeps the <em>claims</em> by which gateways find out, before a scan, that an older stage changes the same rows.
  */
-final class StageTurns {
+final class StageCommitQueue {
     /** How long a transaction whose turn has not come waits before its next attempt. */
     static final long RETRY_DELAY_MICROS = 25_000;
 
@@ -45,7 +45,7 @@ final class StageTurns {
         }
     }
 
-    StageTurns(SequencerClock clock) {
+    StageCommitQueue(SequencerClock clock) {
         this.clock = clock;
     }
 

@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** The acknowledged inserts and deletes of the tables other than {@code shipments}. Thread-safe. */
-final class TableLedger {
+final class TableTracker {
     final IdSequence eventIds;
     final IdSequence holdIds;
     final IdSequence orderIds;
@@ -82,7 +82,7 @@ final class TableLedger {
         }
     }
 
-    TableLedger(Dataset dataset, GeneratorShare share, Totals initial) {
+    TableTracker(Dataset dataset, GeneratorShare share, Totals initial) {
         this.dataset = dataset;
         this.share = share;
         this.initial = initial;

@@ -5,8 +5,8 @@ import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.sql.catalog.Catalog;
 
 /** A committed timestamp, and the catalog and topology at it. */
-record ClusterView(long timestamp, Catalog catalog, Topology topology, OutcomeHorizon outcomeHorizon) {
-    ClusterView withTimestamp(long newTimestamp) {
-        return new ClusterView(newTimestamp, catalog, topology, outcomeHorizon);
+record ClusterSnapshot(long timestamp, Catalog catalog, Topology topology, OutcomeHorizon outcomeHorizon) {
+    ClusterSnapshot withTimestamp(long newTimestamp) {
+        return new ClusterSnapshot(newTimestamp, catalog, topology, outcomeHorizon);
     }
 }

@@ -10,17 +10,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The latest timestamp equals the time in microseconds, so a timestamp also gives the age of its view. */
-class SettlingWindowTest {
+class SnapshotDelayTest {
     private static final long STEP_MICROS = 100;
 
-    private final SettlingWindow window = new SettlingWindow();
+    private final SnapshotDelay window = new SnapshotDelay();
     private long nowMicros = 1_000_000;
 
     @ParameterizedTest
     @ValueSource(longs = {0, 6_000, 20_000, 5_000_000})
     void staysOneToTwoPeriodsBehindUnderLoad(long slowReadMicros) {
         long periodMicros = Math.clamp(
-                slowReadMicros, SettlingWindow.MIN_PERIOD_NANOS / 1000, SettlingWindow.MAX_PERIOD_NANOS / 1000);
+                slowReadMicros, SnapshotDelay.MIN_PERIOD_NANOS / 1000, SnapshotDelay.MAX_PERIOD_NANOS / 1000);
         runLoad(slowReadMicros);
         for (int count = 0; count < 2000; count++) {
             long timestamp = chooseTimestamp(0, slowReadMicros);
@@ -31,7 +31,7 @@ class SettlingWindowTest {
     @Test
     void usesTheLatestViewAfterAPause() {
         runLoad(0);
-        nowMicros += 2 * SettlingWindow.MIN_PERIOD_NANOS / 1000;
+        nowMicros += 2 * SnapshotDelay.MIN_PERIOD_NANOS / 1000;
         assertThat(chooseTimestamp(0, 0)).isEqualTo(nowMicros);
     }
 
@@ -53,9 +53,9 @@ class SettlingWindowTest {
 
     private long chooseTimestamp(long sessionTimestamp, long slowReadMicros) {
         nowMicros += STEP_MICROS;
-        ClusterView latest =
-                new ClusterView(nowMicros, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL);
-        return window.chooseView(latest, sessionTimestamp, slowReadMicros * 1000, nowMicros * 1000)
+        ClusterSnapshot latest =
+                new ClusterSnapshot(nowMicros, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL);
+        return window.chooseSnapshot(latest, sessionTimestamp, slowReadMicros * 1000, nowMicros * 1000)
                 .timestamp();
     }
 }

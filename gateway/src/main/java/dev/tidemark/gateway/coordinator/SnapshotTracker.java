@@ -14,10 +14,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest {@link ClusterView} that this gateway knows of. Commit responses advance it, and a refresh asks the log
+ * The latest {@link ClusterSnapshot} that this gateway knows of. Commit responses advance it, and a refresh asks the log
  * leader. Refreshes that overlap share one call. Any thread may call any method.
  */
-final class ViewTracker implements AutoCloseable {
+final class SnapshotTracker implements AutoCloseable {
     private static final long CALL_TIMEOUT_MILLIS = 2_000;
 
     /** An idle gateway stays close enough to the end of the log for its next write to be folded. */
@@ -25,15 +25,15 @@ final class ViewTracker implements AutoCloseable {
 
     private final LeaderCaller leader;
     private final Platform platform;
-    private final AtomicReference<ClusterView> view =
-            new AtomicReference<>(new ClusterView(0, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL));
+    private final AtomicReference<ClusterSnapshot> view = new AtomicReference<>(
+            new ClusterSnapshot(0, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL));
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("view-tracker").daemon().factory());
     private boolean callInFlight;
     /** Completed by the call after the one in flight, which may have started before its callers did. */
-    private @Nullable CompletableFuture<ClusterView> nextRefresh;
+    private @Nullable CompletableFuture<ClusterSnapshot> nextRefresh;
 
-    ViewTracker(LeaderCaller leader, Platform platform) {
+    SnapshotTracker(LeaderCaller leader, Platform platform) {
         this.leader = leader;
         this.platform = platform;
     }
@@ -43,18 +43,18 @@ final class ViewTracker implements AutoCloseable {
         poller.scheduleWithFixedDelay(this::startRefresh, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    ClusterView getView() {
+    ClusterSnapshot getSnapshot() {
         return Objects.requireNonNull(view.get());
     }
 
     /** Returns a view that includes everything committed before the call. */
-    ClusterView refreshView(Cancellation cancellation) {
+    ClusterSnapshot refreshSnapshot(Cancellation cancellation) {
         return new RetryPolicy(platform, cancellation).repeatUntilAnswered(this::startRefresh);
     }
 
     /** Refreshes the view if the leader answers. Without it the view is only older, which every caller tolerates. */
     void tryRefresh() {
-        startRefresh().exceptionally(_ -> getView()).join();
+        startRefresh().exceptionally(_ -> getSnapshot()).join();
     }
 
     /** Notes that {@code timestamp} is committed, and that the catalog had {@code catalogVersion} at it. */
@@ -70,8 +70,8 @@ final class ViewTracker implements AutoCloseable {
         poller.shutdownNow();
     }
 
-    private CompletableFuture<ClusterView> startRefresh() {
-        CompletableFuture<ClusterView> refresh;
+    private CompletableFuture<ClusterSnapshot> startRefresh() {
+        CompletableFuture<ClusterSnapshot> refresh;
         synchronized (this) {
             if (callInFlight) {
                 nextRefresh = nextRefresh == null ? new CompletableFuture<>() : nextRefresh;
@@ -84,14 +84,14 @@ final class ViewTracker implements AutoCloseable {
         return refresh;
     }
 
-    private void callLeader(CompletableFuture<ClusterView> refresh) {
-        ClusterView known = getView();
+    private void callLeader(CompletableFuture<ClusterSnapshot> refresh) {
+        ClusterSnapshot known = getSnapshot();
         SequencerProtocol.StateRequest request = new SequencerProtocol.StateRequest(
                 known.catalog().version(), known.topology().version());
         leader.readState(SequencerProtocol.READ_STATE, request, CALL_TIMEOUT_MILLIS)
                 .whenComplete((response, failure) -> {
-                    ClusterView latest = failure == null ? installView(known, response) : known;
-                    CompletableFuture<ClusterView> next;
+                    ClusterSnapshot latest = failure == null ? installView(known, response) : known;
+                    CompletableFuture<ClusterSnapshot> next;
                     synchronized (this) {
                         next = nextRefresh;
                         nextRefresh = null;
@@ -108,8 +108,8 @@ final class ViewTracker implements AutoCloseable {
                 });
     }
 
-    private ClusterView installView(ClusterView known, SequencerProtocol.StateResponse response) {
-        ClusterView received = new ClusterView(
+    private ClusterSnapshot installView(ClusterSnapshot known, SequencerProtocol.StateResponse response) {
+        ClusterSnapshot received = new ClusterSnapshot(
                 response.timestamp(),
                 Objects.requireNonNullElse(response.catalog(), known.catalog()),
                 Objects.requireNonNullElse(response.topology(), known.topology()),
