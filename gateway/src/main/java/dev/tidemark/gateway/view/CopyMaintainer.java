@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps one stored copy of a view fragment close to the latest timestamp. One thread uses it. */
 final class CopyMaintainer implements AutoCloseable {
+    static final String BUILDS_METRIC = "tidemark.view.builds";
+    static final String ROWS_METRIC = "tidemark.view.rows.written";
+
     private static final Logger LOG = LoggerFactory.getLogger(CopyMaintainer.class);
 
     /** Progress advances this often without changes, so that readers scan little history and the cluster can discard it. */
@@ -63,8 +66,8 @@ final class CopyMaintainer implements AutoCloseable {
         this.writer = new ProgressWriter(coordinator, cancellation);
         this.fragmentId = fragmentId;
         this.copy = copy;
-        this.rebuildCount = meters.counter("tidemark.view.builds");
-        this.rowCount = meters.counter("tidemark.view.rows.written");
+        this.rebuildCount = meters.counter(BUILDS_METRIC);
+        this.rowCount = meters.counter(ROWS_METRIC);
     }
 
     /** Returns the timestamp that the copy reflects or is being built at, or {@link Long#MAX_VALUE}. Any thread may call it. */

@@ -67,6 +67,8 @@ public final class ViewMaintenance implements AutoCloseable {
         ViewMaintenance maintenance = new ViewMaintenance(coordinator, meters);
         meters.gauge("tidemark.view.lag.seconds", maintenance, ViewMaintenance::getLagSeconds);
         meters.gauge("tidemark.view.maintained.copies", maintenance.runningCopies, Map::size);
+        meters.counter(CopyMaintainer.BUILDS_METRIC);
+        meters.counter(CopyMaintainer.ROWS_METRIC);
         maintenance.task.start(CHECK_DELAY, maintenance::reconcileCopies, () -> maintenance.stopCopiesExcept(Set.of()));
         return maintenance;
     }
