@@ -42,7 +42,7 @@ class StoredFormatTest {
             Map.entry("error-row", "core.SqlError"),
             Map.entry("log-membership", "log.store.Membership"),
             Map.entry("log-replica-state", "log.store.ReplicaStateFile$Slot"),
-            Map.entry("log-snapshot", "log.store.Snapshot"),
+            Map.entry("log-snapshot", "log.store.LogSnapshot"),
             Map.entry("partition-manifest", "worker.partition.Manifest"),
             Map.entry("partition-record", "commit.format.PartitionRecord"),
             Map.entry("run-summary", "worker.store.Run$Summary"),
