@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Comparison;
@@ -287,7 +288,7 @@ final class ConflictBinder {
         List<Expression> fields = List.of(
                 BoundWrite.createRow(proposed.columns()),
                 createOldRow(existing),
-                new Expression.Case(List.of(isUpdated), List.of(updatedRow), NO_ROW));
+                DeferredErrors.deferErrors(new Expression.Case(List.of(isUpdated), List.of(updatedRow), NO_ROW)));
         Projection rows =
                 new Projection(target.getDeferred().attachColumns(joined.relation(), fields), proposed.columns());
         Projection changes = expandGroups(

@@ -107,6 +107,7 @@ public final class Intrinsics {
                         ? findSetting(name.toLowerCase(Locale.ROOT), context)
                         : null;
             case Entropy.FUNCTION, Entropy.ASCENDING_FUNCTION -> Entropy.compileCall(call, arguments);
+            case DeferredErrors.FUNCTION -> DeferredErrors.compileCall(arguments[0]);
             case REPRESENTATION ->
                 (row, context) -> Bytes.wrap(Row.of(ExpressionCompiler.evaluateAll(arguments, row, context))
                         .getEncoded());

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Constant;
 import java.util.ArrayList;
@@ -24,7 +25,8 @@ public final class KeyConflicts {
 
     /**
      * Takes an array of records and the result of {@link #encodeKeys}. A record has the proposed row, the row that has its key before the statement
-     * or NULL, and the updated version of that row, or NULL if it is not to be updated. Returns each new row, followed by the old one or by NULLs.
+     * or NULL, and the updated version of that row, or NULL if it is not to be updated, wrapped by {@link DeferredErrors#deferErrors}.
+     * Returns each new row, followed by the old one or by NULLs.
      */
     public static final String UPDATE_FUNCTION = "$update_conflicts";
 
@@ -78,7 +80,7 @@ public final class KeyConflicts {
             if (!(proposal.get(1) instanceof Row existing) || releasedKeys.containsAll(key)) {
                 writtenKeys.addAll(key);
                 changes.add(proposed.concat(Row.of(new Object[proposed.getWidth()])));
-            } else if (proposal.get(2) instanceof Row updated) {
+            } else if (DeferredErrors.getValue((Row) Objects.requireNonNull(proposal.get(2))) instanceof Row updated) {
                 releasedKeys.addAll(key);
                 writtenKeys.addAll(encodeRowKeys(updated, keys));
                 changes.add(updated.concat(existing));

@@ -111,3 +111,11 @@ SELECT (SELECT count(DISTINCT (SELECT random() + b.hub * 0))), count(DISTINCT (S
 SELECT (SELECT count(DISTINCT (SELECT random()) + b.id * 0)), (SELECT count(DISTINCT (SELECT (SELECT random()) + b.id * 0))) FROM bays b
 SELECT hub, (SELECT (SELECT count(DISTINCT (SELECT random() FROM tours t WHERE t.id = 1 AND b.id > 0)))) FROM bays b GROUP BY hub
 SELECT (SELECT count(*) FILTER (WHERE 2 > ALL (SELECT random() + b.id * 0 FROM tours))) FROM bays b
+CREATE TABLE ratios (id int PRIMARY KEY, ratio int)
+INSERT INTO ratios VALUES (1, 1), (2, 1), (3, 1)
+INSERT INTO ratios VALUES (1, 0), (1, 5) ON CONFLICT (id) DO UPDATE SET id = 7, ratio = 10 / excluded.ratio
+INSERT INTO ratios VALUES (1, 5), (1, 0) ON CONFLICT (id) DO UPDATE SET id = 7, ratio = 10 / excluded.ratio
+INSERT INTO ratios VALUES (2, 5), (2, 0) ON CONFLICT (id) DO UPDATE SET id = 8 WHERE 10 / excluded.ratio > 0 RETURNING old.*, new.*
+INSERT INTO ratios VALUES (3, 5), (3, 0) ON CONFLICT (id) DO UPDATE SET ratio = 10 / excluded.ratio WHERE ratios.ratio > 0
+INSERT INTO ratios VALUES (3, 0), (4, 0) ON CONFLICT (id) DO UPDATE SET ratio = 1 WHERE 10 / excluded.ratio > 0
+TABLE ratios
