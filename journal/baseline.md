@@ -6,6 +6,26 @@ The baseline is commit 9280d5d, tagged `baseline`. It was first verified at scal
 The figures below are from the 32-vCPU virtual machine of [docs/performance.md](../docs/performance.md), which has the
 current commands.
 
+## Release 0.3.0
+
+The comparison with PostgreSQL (TPC-B and `dispatch`) was measured at af8bdac. The vCPUs waited for the host for at most 1.1% of their CPU time.
+The microbenchmarks and the failover figures that the manual labels as release 0.2.0 were measured at abd1ff8.
+
+## The sweep and the highest rate against PostgreSQL, at abd1ff8
+
+`workload compare --nodes 3` with `--parts sweep` and with `--parts rate --scale 0.1 --warmup 2 --duration 4`; medians and ranges of three runs.
+
+The sweep deletes 1.65 of 3.3 million holds against 60 hold writers, with the same indexes, no views and no other load. The rate is
+that of corrections, with the rest of `freight` in proportion, on the tables of scale 0.1; the search has a precision of 20%.
+
+| `freight` | Tidemark | PostgreSQL | Ratio | Goal |
+|---|---|---|---|---|
+| Hold writers' p99 during a sweep, ms | 11.5 (10.1 to 15.7) | 905 (795 to 999) | 0.013 | 0.1: met |
+| Sweep duration, s | 0.47 (0.45 to 0.69) | 0.96 (0.87 to 1.08) | 0.48 | 0.5: met, with no margin |
+| Highest rate with a correction p99 of 20 ms, per second | 14,270 (12,000 to 14,270) | 1,261 (1,261 to 3,000) | 11 | 10: met by the medians only |
+
+Each step of that search lasts 4 s, so one short stall fails it. That ended two of PostgreSQL's searches early; against its best, the ratio is 4.8.
+
 ## freight, at abd1ff8
 
 Three runs of each commit, alternately, with the same generator and a restart before each. All verified. Latencies are in ms.
