@@ -9,6 +9,8 @@ current commands.
 ## Release 0.3.0
 
 The comparison with PostgreSQL (TPC-B and `dispatch`) was measured at af8bdac. The vCPUs waited for the host for at most 1.1% of their CPU time.
+`freight` was measured at e4cd473, against release 0.2.0 at b4e78fc. There the wait was 1.0%, 0.2% and 0.1% in the runs of 0.3.0, and 1.6%, 0.5% and 0.1% in those of 0.2.0.
+Whole runs, with the start and the checks, took 1,426 to 1,541 CPU seconds against 1,397 to 1,548.
 The microbenchmarks and the failover figures that the manual labels as release 0.2.0 were measured at abd1ff8.
 
 ## The sweep and the highest rate against PostgreSQL, at abd1ff8
@@ -25,6 +27,28 @@ that of corrections, with the rest of `freight` in proportion, on the tables of 
 | Highest rate with a correction p99 of 20 ms, per second | 14,270 (12,000 to 14,270) | 1,261 (1,261 to 3,000) | 11 | 10: met by the medians only |
 
 Each step of that search lasts 4 s, so one short stall fails it. That ended two of PostgreSQL's searches early; against its best, the ratio is 4.8.
+
+## freight in three consecutive runs, at abd1ff8
+
+After each of three restarts: `--warmup 30 --duration 20` with the first sweep; `--warmup 5 --duration 10 --sweeps 0 --reads-per-correction 10`; and a third
+command, `--warmup 8 --duration 8 --after-sweep 36`, with the second sweep. The targets are those of release 0.2.0.
+
+| Request | Phase | p50 | p99 | Maximum | Target |
+|---|---|---|---|---|---|
+| Correction | Steady | 2.8, 3.2, 3.2 | 8.6, 10.1, 11.1 | 33, 19, 24 | p99 10: **met once in three** |
+| | Steady, in the third command | 3.0, 3.4, 3.2 | 9.7, 12.0, 9.8 | 18, 20, 20 | p99 10: **met twice in three** |
+| | Steady, 10 reads per correction | 6.6, 8.6, 7.4 | 20, 23, 20 | 46, 42, 36 | p99 10: **missed** |
+| | First sweep | 9.6, 7.3, 7.1 | 35, 36, 24 | 103, 124, 72 | p99 20: **missed**; maximum 250: met |
+| | The 5 s after it | 3.1, 3.5, 3.3 | 20, 34, 18 | 66, 81, 55 | p99 20: **met twice in three**; maximum: met |
+| | Second sweep | 6.2, 7.1, 7.2 | 16.6, 19.8, 22.4 | 27, 42, 47 | p99 20: **met twice in three**; maximum: met |
+| Hold writer | First sweep | 237, 7.8, 7.9 | 561, 103, 59 | 598, 203, 99 | p99 20: **missed**; maximum: **met twice in three** |
+| | The 5 s after it | 2.7, 3.1, 2.9 | 75, 299, 71 | 113, 348, 104 | p99 20: **missed**; maximum: **met twice in three** |
+| | Second sweep | 6.5, 8.0, 8.4 | 23, 36, 42 | 43, 54, 66 | p99 20: **missed**; maximum: met |
+| Read by key | Steady | 1.4, 1.5, 1.5 | 6.4, 6.9, 7.6 | 26, 17, 22 | None |
+| | Steady, 10 reads per correction | 5.6, 9.2, 6.3 | 24, 194, 19 | 48, 219, 38 | None |
+| Read of a view | Steady | 1.9, 2.0, 2.1 | 7.2, 7.8, 8.8 | 27, 15, 20 | None |
+
+The first sweep took 3.7, 3.4 and 3.3 s, and the second 2.7, 3.2 and 3.2 s. The peak resident memory of all nodes was 44.7, 45.6 and 46.9 GiB.
 
 ## freight, at abd1ff8
 
