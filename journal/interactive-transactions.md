@@ -88,3 +88,10 @@ another transaction changes the account whose balance the script selects. A prof
 
 pgbench adds its primary keys after loading, so they are secondary indexes and each look-up asks every partition. A cache from key to
 partition would save that for tellers and branches. We did not build it: on three nodes it could gain at most about 4%.
+
+## Folding across ADD COLUMN
+
+The final fault check logged one failed assertion in a fold. A transaction keeps its snapshot but plans with the latest catalog, so its request passed the
+check of the catalog version, and was folded with rows that the tail held from before an ADD COLUMN. They lacked the column: a DELETE returned NULL for
+it, and an upsert logged a retraction of a row that was not the stored one, which stopped the workers. A change of a table's columns now invalidates
+its part of the tail, so such a request catches up from the workers, which pad rows.

@@ -12,7 +12,9 @@ import dev.tidemark.commit.protocol.CommitRequest.TransactionEnd;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,11 +63,24 @@ final class EntryWriter {
     }
 
     void appendControl(ControlRecord record) {
+        if (record instanceof ControlRecord.CatalogChanged(Catalog catalog)) {
+            invalidateAlteredTables(catalog);
+        }
         state = state.apply(record);
         builder.addControl(record);
         // These records take effect at the last timestamp of their entry.
         mustEndEntry |=
                 record instanceof ControlRecord.CatalogChanged || record instanceof ControlRecord.StageCommitted;
+    }
+
+    /** The tail holds rows as they were written, and a transaction can have a snapshot from before DDL that it has planned with. */
+    private void invalidateAlteredTables(Catalog newCatalog) {
+        state.catalog().tables().forEach((tableId, table) -> {
+            TableDefinition altered = newCatalog.tables().get(tableId);
+            if (altered != null && !altered.columns().equals(table.columns())) {
+                tail.invalidateTable(tableId, getLastTimestamp());
+            }
+        });
     }
 
     void appendChunks(long stageId, List<SequencerRequest.ChunkData> chunks) {
