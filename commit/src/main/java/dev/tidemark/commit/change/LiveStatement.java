@@ -182,6 +182,14 @@ public final class LiveStatement implements AutoCloseable {
         return new StatementOutput(rowCount, resultRows, isQuery(), plan == null ? 0 : plan.getResultTypeHash());
     }
 
+    /**
+     * Returns the output for a staged commit. It has the result rows of a blind write if they take at most {@code maxHeapBytes}.
+     * Those of any other statement are left out, because the sequencer puts its corrections there.
+     */
+    public StatementOutput createStagedOutput(long maxHeapBytes) {
+        return createOutput(readsTables() || isDiscarded() ? List.of() : rows.toListIfSmall(maxHeapBytes));
+    }
+
     /** Hands over the result rows, which the caller then closes. */
     public ResultRows takeRows() {
         ResultRows result = rows;

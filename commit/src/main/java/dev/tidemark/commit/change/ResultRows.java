@@ -55,6 +55,11 @@ public final class ResultRows implements AutoCloseable {
         memory.addBytes(rowBytes);
     }
 
+    /** Returns the rows if they take at most {@code maxHeapBytes}, and otherwise none. */
+    List<Update> toListIfSmall(long maxHeapBytes) {
+        return spilledRows == null && heapBytes <= maxHeapBytes ? toList() : List.of();
+    }
+
     /** Returns the rows of a result that is small enough for a commit request. */
     List<Update> toList() {
         Verify.verify(spilledRows == null, "the result is not in memory");

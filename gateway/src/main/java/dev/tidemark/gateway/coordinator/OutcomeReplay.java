@@ -121,8 +121,9 @@ public final class OutcomeReplay {
         if (!hasSameColumns(planned, output)) {
             throw createUnavailable("the definition of its result columns has changed");
         }
-        // The rows of a staged transaction are only the sequencer's corrections.
-        boolean hasRows = outcome.stageId() == 0 && !output.rows().isEmpty();
+        // The rows of a staged statement that reads tables are only the sequencer's corrections.
+        boolean hasRows = (outcome.stageId() == 0 || !planned.readsTables())
+                && !output.rows().isEmpty();
         if (!hasRows && output.rowCount() > 0 && planned.returnsRows()) {
             throw createUnavailable("its result rows are not retained");
         }

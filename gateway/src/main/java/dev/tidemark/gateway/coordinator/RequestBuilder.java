@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes the current state of a {@link Workspace} as a commit request. */
 final class RequestBuilder {
+    /** The result rows that the outcome of a staged commit retains, in equal shares for its statements. */
+    private static final int MAX_STAGED_RESULT_BYTES = 256 << 10;
+
     private RequestBuilder() {}
 
     /** {@code needsUpload} tells whether to send a plan itself, and not only its digest. */
@@ -53,7 +56,7 @@ final class RequestBuilder {
             if (plan != null && needsUpload.test(plan.getDigest())) {
                 plans.put(plan.getDigest(), plan.getEncoded());
             }
-            Effect effect = findEffect(statement, statements.size() < live.getSucceededCount(), live.isStaged());
+            Effect effect = findEffect(statement, statements.size() < live.getSucceededCount(), live);
             statements.add(new StatementRequest(
                     plan == null
                             ? null
@@ -158,9 +161,12 @@ final class RequestBuilder {
                 : null;
     }
 
-    private static @Nullable Effect findEffect(LiveStatement statement, boolean hasSucceeded, boolean isStaged) {
-        if (isStaged) {
-            return new Effect(List.of(), statement.createOutput(List.of()));
+    private static @Nullable Effect findEffect(LiveStatement statement, boolean hasSucceeded, LiveTransaction live) {
+        if (live.isStaged()) {
+            return new Effect(
+                    List.of(),
+                    statement.createStagedOutput(
+                            MAX_STAGED_RESULT_BYTES / live.getStatements().size()));
         }
         // A blind statement whose key is taken keeps its effect, because the key may be free by the time of the commit.
         return hasSucceeded || (!statement.readsTables() && statement.getFixedError() == null)

@@ -32,7 +32,7 @@ final class Results {
     /** Returns the result of a statement that holds its own rows, with the corrections in {@code output}, if any. */
     static StatementResult takeResult(LiveStatement statement, @Nullable StatementOutput output) {
         ResultRows rows = statement.takeRows();
-        if (output != null) {
+        if (output != null && statement.readsTables()) {
             output.rows().forEach(update -> rows.add(update.row(), update.diff()));
         }
         return createResult(statement, output == null ? statement.getRowCount() : output.rowCount(), rows.openCursor());
