@@ -265,3 +265,10 @@ stopped on a feature that was still missing, or on a [false alarm](history-check
 
 After a power loss, writes stalled for at most 10.6 s. The runs on separate machines had neither `flush` nor `other_user`. In the last one, 11 of 148 sweeps
 ended in a socket timeout or a lost connection; we did not trace them.
+
+## The check before release 0.3.0
+
+Three TLS clusters of six machines ran two rounds of 300 s under power losses, partitions and pauses, and one machine ran the self-contained campaign.
+Five of the six rounds verified 1,060,020 statements. In the sixth all workers stopped, on a [fold across ADD COLUMN](interactive-transactions.md#folding-across-add-column).
+The campaign's 196,205 statements had one violation: TM001 for the one RETURNING row of a small INSERT that had shared a stage with the large UPDATE after it.
+We fixed the system in both cases, and left the checker as it was. At least 205 operations reached the 20 s socket timeout, mostly around power losses; they were not traced.

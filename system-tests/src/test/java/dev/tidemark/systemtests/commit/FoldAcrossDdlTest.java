@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,13 +27,7 @@ class FoldAcrossDdlTest extends ThreeNodeFixture {
     void foldSeesTheAddedColumn(String batch, String expectedResult, String expectedRows) throws Exception {
         try (Connection session = cluster.connect(1);
                 Connection other = cluster.connect(1)) {
-            executeAll(
-                    other,
-                    "DROP TABLE IF EXISTS docks, notes",
-                    "CREATE TABLE docks (id int PRIMARY KEY, load int)",
-                    "CREATE TABLE notes (id int PRIMARY KEY)");
-            executeAll(session, "SET tidemark.pipeline_mode = 'atomic'", "BEGIN", "INSERT INTO notes VALUES (1)");
-            executeAll(other, "INSERT INTO docks VALUES (3, 3)", "ALTER TABLE docks ADD doors int DEFAULT 7");
+            addColumnAfterSnapshot(session, other);
 
             try (Statement statement = session.createStatement()) {
                 assertThat(statement.execute(batch)).isTrue();
@@ -43,5 +39,30 @@ class FoldAcrossDdlTest extends ThreeNodeFixture {
 
             assertThat(listRows(other, "SELECT * FROM docks")).hasToString(expectedRows);
         }
+    }
+
+    @Test
+    void upsertWhoseCountWasSentRetractsTheStoredRow() throws Exception {
+        try (Connection session = cluster.connect(1);
+                Connection other = cluster.connect(1)) {
+            addColumnAfterSnapshot(session, other);
+
+            executeAll(
+                    session,
+                    "INSERT INTO docks VALUES (3, 9, 9) ON CONFLICT (id) DO UPDATE SET doors = excluded.doors",
+                    "COMMIT");
+
+            assertThat(listRows(other, "SELECT * FROM docks")).hasToString("[[3, 3, 9]]");
+        }
+    }
+
+    private static void addColumnAfterSnapshot(Connection session, Connection other) throws SQLException {
+        executeAll(
+                other,
+                "DROP TABLE IF EXISTS docks, notes",
+                "CREATE TABLE docks (id int PRIMARY KEY, load int)",
+                "CREATE TABLE notes (id int PRIMARY KEY)");
+        executeAll(session, "SET tidemark.pipeline_mode = 'atomic'", "BEGIN", "INSERT INTO notes VALUES (1)");
+        executeAll(other, "INSERT INTO docks VALUES (3, 3)", "ALTER TABLE docks ADD doors int DEFAULT 7");
     }
 }
