@@ -124,13 +124,13 @@ public final class Casts {
                         CastContext.EXPLICIT);
             }
         }
-        Object value = ValueFormats.parseText(text, type, ZoneOffset.UTC);
         if (type.kind() == TypeKind.TIMESTAMPTZ
                 && (ZoneAbbreviations.mayDependOnSession(text)
-                        || !value.equals(ValueFormats.parseText(text, type, ZoneOffset.ofHours(1))))) {
+                        || !ValueFormats.parseText(text, type, ZoneOffset.UTC)
+                                .equals(ValueFormats.parseText(text, type, ZoneOffset.ofHours(1))))) {
             return createCall(new Expression.Constant(text, SqlType.TEXT), type, CastContext.EXPLICIT);
         }
-        return new Expression.Constant(value, type);
+        return new Expression.Constant(ValueFormats.parseText(text, type, ZoneOffset.UTC), type);
     }
 
     static Evaluator compileCast(Expression.Call call, Evaluator[] arguments) {

@@ -140,7 +140,7 @@ final class DateTimeFunctions {
                 arguments -> TimestampTemplates.formatTimestamp(
                         arguments.getLong(0),
                         arguments.getText(1),
-                        zoneParameter.isEmpty() ? null : arguments.getZone()));
+                        zoneParameter.isEmpty() ? null : arguments.getText(2)));
     }
 
     private static void defineExtraction(FunctionRegistry registry) {

@@ -5,9 +5,8 @@ import com.google.common.base.Strings;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.value.DateTimeFormats;
 import dev.tidemark.sql.value.DateTimes;
-import dev.tidemark.sql.value.ZoneAbbreviations;
+import dev.tidemark.sql.value.TimeZones;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.temporal.IsoFields;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -20,20 +19,20 @@ final class TimestampTemplates {
     private final LocalDate date;
     private final long timeMicros;
     private final long timestamp;
-    private final @Nullable ZoneId zone;
+    private final @Nullable String zone;
     private final int offsetSeconds;
 
-    private TimestampTemplates(long timestamp, @Nullable ZoneId zone) {
+    private TimestampTemplates(long timestamp, @Nullable String zone) {
         this.timestamp = timestamp;
         this.zone = zone;
-        offsetSeconds = zone == null ? 0 : DateTimes.getOffsetSeconds(timestamp, zone);
+        offsetSeconds = zone == null ? 0 : DateTimes.getOffsetSeconds(timestamp, TimeZones.getZone(zone));
         long local = timestamp + offsetSeconds * DateTimes.MICROS_PER_SECOND;
         date = DateTimes.toLocalDate(local);
         timeMicros = DateTimes.toTime(local);
     }
 
-    /** {@code zone} is null for a {@code timestamp} without time zone. */
-    static @Nullable String formatTimestamp(long timestamp, String template, @Nullable ZoneId zone) {
+    /** {@code zone} is a value of the {@code timezone} setting, or null for a {@code timestamp} without time zone. */
+    static @Nullable String formatTimestamp(long timestamp, String template, @Nullable String zone) {
         if (DateTimes.isInfinite(timestamp) || template.isEmpty()) {
             return null;
         }
@@ -87,7 +86,7 @@ final class TimestampTemplates {
             }
             case "TZH" -> (offsetSeconds < 0 ? "-" : "+") + formatNumber(Math.abs(offsetSeconds) / 3600, 2, true);
             case "TZM" -> formatNumber(Math.abs(offsetSeconds) / 60 % 60, 2, true);
-            case "TZ" -> applyCase(zone == null ? "" : ZoneAbbreviations.getAbbreviation(zone, timestamp), pattern);
+            case "TZ" -> applyCase(zone == null ? "" : TimeZones.getAbbreviation(zone, timestamp), pattern);
             default -> throw SqlException.createUnsupported("the pattern " + pattern + " in to_char");
         };
     }

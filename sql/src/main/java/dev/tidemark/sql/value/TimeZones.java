@@ -1,8 +1,11 @@
 package dev.tidemark.sql.value;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.tidemark.core.SqlException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -10,19 +13,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Finds time zones by the names that PostgreSQL accepts. */
 public final class TimeZones {
     private static final int MAX_CACHED_ZONE_COUNT = 1024;
     private static final Cache<String, ZoneId> CACHE =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_ZONE_COUNT).build();
-    private static final Map<String, String> REGIONS =
-            ZoneId.getAvailableZoneIds().stream().collect(Collectors.toMap(Ascii::toUpperCase, name -> name));
+
+    /** By upper-case name. The last four are links of the IANA database that the Java runtime omits. */
+    private static final Map<String, String> REGIONS = ImmutableMap.<String, String>builder()
+            .putAll(Maps.uniqueIndex(ZoneId.getAvailableZoneIds(), Ascii::toUpperCase))
+            .put("EST", "America/Panama")
+            .put("HST", "Pacific/Honolulu")
+            .put("MST", "America/Phoenix")
+            .put("ROC", "Asia/Taipei")
+            .buildKeepingLast();
 
     /** A POSIX specification without daylight saving time, in which positive offsets lie west of Greenwich. */
     private static final Pattern POSIX_ZONE =
-            Pattern.compile("(?:[A-Z]{3,}|<[^>]+>)?([+-]?)(\\d{1,2})(?::(\\d{1,2})(?::(\\d{1,2}))?)?");
+            Pattern.compile("(?:([A-Z]{3,})|<([^>]+)>)?([+-]?)(\\d{1,2})(?::(\\d{1,2})(?::(\\d{1,2}))?)?");
 
     private static final Pattern HOUR_COUNT = Pattern.compile("[+-]?\\d{1,2}(\\.\\d{1,2})?");
     private static final int SECONDS_PER_HOUR = 3600;
@@ -50,6 +59,26 @@ public final class TimeZones {
         return zone;
     }
 
+    /** Returns the abbreviation that the zone of a {@code timezone} setting has at {@code instant}. */
+    public static String getAbbreviation(String setting, long instant) {
+        String key = Ascii.toUpperCase(setting);
+        String offset = DateTimeFormats.appendOffset(
+                        new StringBuilder(), DateTimes.getOffsetSeconds(instant, getZone(setting)), false)
+                .toString();
+        if (REGIONS.get(key) instanceof String region) {
+            return RegionAbbreviations.getInstance(region)
+                    .findAbbreviation(instant)
+                    .orElseGet(() -> offset.replace(":", ""));
+        }
+        if (HOUR_COUNT.matcher(key).matches()) {
+            return offset;
+        }
+        Matcher matcher = POSIX_ZONE.matcher(key);
+        return matcher.matches()
+                ? Objects.requireNonNullElse(matcher.group(1), Strings.nullToEmpty(matcher.group(2)))
+                : key;
+    }
+
     /** Returns the zone that {@code AT TIME ZONE} or a timestamp literal names for {@code timestamp}. */
     public static ZoneId getNamedZone(String name, long timestamp, ZoneId sessionZone) {
         String key = Ascii.toUpperCase(name);
@@ -67,10 +96,10 @@ public final class TimeZones {
                     : createUnrecognized(name);
         }
         int seconds = 0;
-        for (int group = 2; group <= matcher.groupCount(); group++) {
+        for (int group = 4; group <= matcher.groupCount(); group++) {
             seconds = seconds * 60 + Integer.parseInt(Objects.requireNonNullElse(matcher.group(group), "0"));
         }
-        return createOffset(matcher.group(1).equals("-") ? seconds : -seconds, name);
+        return createOffset(matcher.group(3).equals("-") ? seconds : -seconds, name);
     }
 
     private static ZoneOffset createOffset(int seconds, String name) {

@@ -2,13 +2,14 @@ package dev.tidemark.sql.value;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
-import java.time.Instant;
+import com.google.common.base.Suppliers;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The abbreviations of time zones. Each stands for an offset, or for a region if its offset has changed over time. */
@@ -28,7 +29,7 @@ public final class ZoneAbbreviations {
             JST=+09 KDT=+10 KGST=+06 KGT=Asia/Bishkek KOST=Pacific/Kosrae KRAST=Asia/Krasnoyarsk KRAT=Asia/Krasnoyarsk \
             KST=+09 LHDT=Australia/Lord_Howe LHST=+1030 LIGT=+10 LINT=Pacific/Kiritimati LKT=Asia/Colombo \
             MAGST=Asia/Magadan MAGT=Asia/Magadan MART=-0930 MAWT=Antarctica/Mawson MDT=-06 MEST=+02 MESZ=+02 MET=+01 \
-            METDST=+02 MEZ=+01 MHT=+12 MMT=+0630 MPT=+10 MSD=+04 MST=-07 MUST=+05 MUT=+04 MVT=+05 MYT=+08 NDT=-0230 \
+            METDST=+02 MEZ=+01 MHT=+12 MMT=+0630 MPT=+10 MSD=+04 MSK=Europe/Moscow MST=-07 MUST=+05 MUT=+04 MVT=+05 MYT=+08 NDT=-0230 \
             NFT=-0330 NOVST=Asia/Novosibirsk NOVT=Asia/Novosibirsk NPT=+0545 NST=-0330 NUT=Pacific/Niue NZDT=+13 \
             NZST=+12 NZT=+12 OMSST=Asia/Omsk OMST=Asia/Omsk PDT=-07 PET=-05 PETST=Asia/Kamchatka PETT=Asia/Kamchatka \
             PGT=+10 PHT=+08 PKST=+06 PKT=+05 PMDT=-02 PMST=-03 PONT=+11 PST=-08 PWT=+09 PYST=-03 PYT=America/Asuncion \
@@ -39,69 +40,43 @@ public final class ZoneAbbreviations {
             WGT=-03 XJT=+06 YAKST=Asia/Yakutsk YAKT=Asia/Yakutsk YAPT=+10 YEKST=+06 YEKT=Asia/Yekaterinburg Z=+00 \
             ZULU=+00""");
 
-    /** The abbreviations that mean something else in a session that is set to one of the listed zones. */
-    private static final List<LocalMeaning> LOCAL_MEANINGS = List.of(
-            new LocalMeaning(
-                    "CST",
-                    "+08",
-                    "Asia/Shanghai Asia/Chongqing Asia/Chungking Asia/Harbin Asia/Macao Asia/Macau Asia/Taipei PRC"),
-            new LocalMeaning(
-                    "CDT",
-                    "+09",
-                    "Asia/Shanghai Asia/Chongqing Asia/Chungking Asia/Harbin Asia/Macao Asia/Macau Asia/Taipei PRC"),
-            new LocalMeaning("CST", "-05", "America/Havana Cuba"),
-            new LocalMeaning("CDT", "-04", "America/Havana Cuba"),
-            new LocalMeaning("IST", "+0530", "Asia/Kolkata Asia/Calcutta"),
-            new LocalMeaning("IST", "+01", "Europe/Dublin Eire"),
-            new LocalMeaning("PST", "+08", "Asia/Manila"));
+    private static final Pattern WORD = Pattern.compile("[A-Z]{3,}");
 
-    private static final ZoneId MOSCOW = ZoneId.of("Europe/Moscow");
-
-    /** 2011-01-01. Moscow has had no daylight saving time since, but has changed its standard time. */
-    private static final long MOSCOW_STANDARD_TIME_MICROS = 1_293_840_000 * DateTimes.MICROS_PER_SECOND;
-
-    private record LocalMeaning(String abbreviation, ZoneOffset offset, List<String> regions) {
-        LocalMeaning(String abbreviation, String offset, String regions) {
-            this(abbreviation, ZoneOffset.of(offset), Splitter.on(' ').splitToList(regions));
-        }
-    }
+    /** The abbreviations that some region uses in a meaning other than that of {@link #MEANINGS}. */
+    private static final Supplier<Set<String>> LOCAL_ABBREVIATIONS =
+            Suppliers.memoize(() -> RegionAbbreviations.readAllPeriods()
+                    .filter(period -> !(MEANINGS.get(period.abbreviation()) instanceof String meaning
+                            && ZoneId.of(meaning).equals(period.offset())))
+                    .map(RegionAbbreviations.Period::abbreviation)
+                    .collect(Collectors.toUnmodifiableSet()));
 
     private ZoneAbbreviations() {}
 
-    /** Returns what the upper-case {@code abbreviation} means in {@code sessionZone} around {@code timestamp}, or null. */
+    /** Returns what the upper-case {@code abbreviation} means in {@code sessionZone} around the local {@code timestamp}, or null. */
     static @Nullable ZoneId findZone(String abbreviation, long timestamp, ZoneId sessionZone) {
-        for (LocalMeaning meaning : LOCAL_MEANINGS) {
-            if (meaning.abbreviation().equals(abbreviation) && meaning.regions().contains(sessionZone.getId())) {
-                return meaning.offset();
-            }
+        if (WORD.matcher(abbreviation).matches()
+                && findOffset(abbreviation, timestamp, sessionZone) instanceof ZoneOffset offset) {
+            return offset;
         }
-        if (abbreviation.equals("MSK")) {
-            return timestamp < MOSCOW_STANDARD_TIME_MICROS ? ZoneOffset.ofHours(3) : MOSCOW;
+        if (!(MEANINGS.get(abbreviation) instanceof String meaning)) {
+            return null;
         }
-        return MEANINGS.get(abbreviation) instanceof String meaning ? ZoneId.of(meaning) : null;
+        ZoneId zone = ZoneId.of(meaning);
+        return findOffset(abbreviation, timestamp, zone) instanceof ZoneOffset offset ? offset : zone;
     }
 
     /** Returns whether {@code text} may have an abbreviation whose meaning depends on the session's zone. */
     public static boolean mayDependOnSession(String text) {
-        String upperCase = Ascii.toUpperCase(text);
-        return LOCAL_MEANINGS.stream().anyMatch(meaning -> upperCase.contains(meaning.abbreviation()));
+        return WORD.matcher(Ascii.toUpperCase(text))
+                .results()
+                .anyMatch(word -> LOCAL_ABBREVIATIONS.get().contains(word.group()));
     }
 
-    /** Returns the abbreviation that {@code zone} has at {@code instant}, or its offset if none has that meaning. */
-    public static String getAbbreviation(ZoneId zone, long instant) {
-        int offsetSeconds = DateTimes.getOffsetSeconds(instant, zone);
-        String name = zone.equals(ZoneOffset.UTC)
-                ? "UTC"
-                : DateTimeFormatter.ofPattern("z", Locale.US)
-                        .format(Instant.ofEpochSecond(Math.floorDiv(instant, DateTimes.MICROS_PER_SECOND))
-                                .atZone(zone));
-        boolean isAccurate = name.matches("[A-Za-z]+")
-                && (!(findZone(name, instant, zone) instanceof ZoneId meaning)
-                        || DateTimes.getOffsetSeconds(instant, meaning) == offsetSeconds);
-        return isAccurate
-                ? name
-                : DateTimeFormats.appendOffset(new StringBuilder(), offsetSeconds, false)
-                        .toString()
-                        .replace(":", "");
+    private static @Nullable ZoneOffset findOffset(String abbreviation, long timestamp, ZoneId zone) {
+        return zone instanceof ZoneOffset
+                ? null
+                : RegionAbbreviations.getInstance(zone.getId())
+                        .findOffset(abbreviation, DateTimes.toInstant(timestamp, zone))
+                        .orElse(null);
     }
 }

@@ -144,5 +144,8 @@ SELECT json_agg(v ORDER BY b), json_agg(b ORDER BY b), json_object_agg(a, b ORDE
 SELECT n, doc -> n, doc ->> n FROM generate_series(-7, 6) n, (SELECT '[1, "a\n" , {"x":[1 ,2]} ,true,null, -1.50e1 ]'::json AS doc) d
 SELECT 'ᲀ' ~* 'ᲀ', 'B' ~* '^[a-c]$', 'B' ~* '[^a-c]', 'É' ~* '[[:lower:]]', ']' ~ '[]a]', regexp_match('a,b,c', '^(.*?),(.*)$')
 SELECT set_config('TimeZone', 'Asia/Shanghai', true); SELECT extract(epoch FROM timestamptz '2024-06-01 12:00 CST'), extract(epoch FROM timestamp '2024-06-01' AT TIME ZONE 'CST')
+SELECT set_config('TimeZone', 'America/Chicago', true); SELECT timestamptz '2020-01-01 CWT', timestamptz '2020-01-01 LMT', to_char(timestamptz '1944-06-01', 'TZ tz')
+SELECT set_config('TimeZone', 'Pacific/Guam', true); SELECT timestamptz '2020-01-01 GST', to_char(timestamptz '2024-06-01', 'TZ tz')
+SELECT extract(epoch FROM timestamptz '1990-07-01 MSK'), extract(epoch FROM timestamptz '2012-07-01 MSK'), extract(epoch FROM timestamptz '2020-07-01 MSK')
 SELECT set_config('TimeZone', 'Asia/Dubai', true); SELECT to_char(timestamptz '2024-06-01', 'TZ')
 SELECT unnest(ARRAY[k]), (ARRAY[k])[1], lag(k) OVER (ORDER BY k), CASE WHEN k > 'a' THEN k END, array_append(ARRAY[k], 'toolong') IS NULL FROM (VALUES ('a'::char(3)), ('b'::char(3))) v (k)
