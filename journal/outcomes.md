@@ -68,3 +68,17 @@ The time is stored as a number in the key, instead of as text in both the key an
 
 An id in a comment of the statement would reach drivers that cannot pipeline. But a batch that a driver splits at Sync would then start again at the first id,
 and its equal statements would be taken for resubmissions. A local setting fails visibly instead, or is covered by BEGIN.
+
+## Small results of staged transactions
+
+The outcome of a staged commit held only the sequencer's corrections, so a resubmission got TM001 for a one-row SELECT beside a TRUNCATE. A first fix
+retained the rows of blind writes, and the next fault check found the same failure for a query. Now every result is retained that fits 256 KiB. No flag
+says whether an output is whole: the diffs of a whole result add up to its row count, and those of corrections to omitted rows never do. That also reads
+the outcomes of earlier releases correctly.
+
+## Fences after a restore
+
+A restored cluster cannot know the fences that followed its backup, so a permanent id that was fenced later can commit in it. Refusing every unknown
+permanent id until an administrator's purge would close that, and would also refuse every new one, on the day when the user least needs it. We kept the
+behavior. The look-up was true of the history that the restore discarded, the write that replaced the fenced one is discarded with it, and no request
+in flight reaches the new cluster. Timed ids from before the restore are refused.

@@ -182,12 +182,10 @@ public final class LiveStatement implements AutoCloseable {
         return new StatementOutput(rowCount, resultRows, isQuery(), plan == null ? 0 : plan.getResultTypeHash());
     }
 
-    /**
-     * Returns the output for a staged commit. It has the result rows of a blind write if they take at most {@code maxHeapBytes}.
-     * Those of any other statement are left out, because the sequencer puts its corrections there.
-     */
-    public StatementOutput createStagedOutput(long maxHeapBytes) {
-        return createOutput(readsTables() || isDiscarded() ? List.of() : rows.toListIfSmall(maxHeapBytes));
+    /** Returns the output of a staged statement, with all of its result rows if {@code budget} has room for them, or else none. */
+    public StatementOutput createStagedOutput(ResultBudget budget) {
+        StatementOutput output = createOutput(rows.toListIfAdmitted(budget));
+        return output.hasAllRows() ? output : createOutput(List.of());
     }
 
     /** Hands over the result rows, which the caller then closes. */

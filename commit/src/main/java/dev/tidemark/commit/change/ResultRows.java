@@ -55,9 +55,9 @@ public final class ResultRows implements AutoCloseable {
         memory.addBytes(rowBytes);
     }
 
-    /** Returns the rows if they take at most {@code maxHeapBytes}, and otherwise none. */
-    List<Update> toListIfSmall(long maxHeapBytes) {
-        return spilledRows == null && heapBytes <= maxHeapBytes ? toList() : List.of();
+    /** Returns the rows if {@code budget} has room for them, and otherwise none. */
+    List<Update> toListIfAdmitted(ResultBudget budget) {
+        return spilledRows == null && budget.tryAdd(heapBytes) ? toList() : List.of();
     }
 
     /** Returns the rows of a result that is small enough for a commit request. */

@@ -19,6 +19,18 @@ public record StatementOutput(long rowCount, List<Update> rows, boolean isQuery,
         return CODEC.decode(encoded.getArray());
     }
 
+    /**
+     * Returns whether {@link #rows} is the whole result. The output of a large result holds only the sequencer's corrections,
+     * and an expired one holds nothing; the diffs of neither add up to {@link #rowCount}.
+     */
+    public boolean hasAllRows() {
+        long diffSum = 0;
+        for (Update update : rows) {
+            diffSum += update.diff();
+        }
+        return diffSum == rowCount;
+    }
+
     /** Returns the encoding that commit requests, responses and outcomes share. */
     public Bytes encode() {
         ByteWriter writer = new ByteWriter(32);

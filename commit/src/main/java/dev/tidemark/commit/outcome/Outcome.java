@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The recorded end of a transaction: committed, or fenced so that it never will.
  *
- * @param outputs the output of each statement. For a staged transaction the rows are only the sequencer's corrections.
+ * @param outputs the output of each statement. A staged transaction retains only small results.
  * @param stageId the stage that the transaction committed, or 0
  * @param signature absent for a session id, a fence, and an outcome of a release up to 0.2.0
  */

@@ -295,8 +295,9 @@ final class FoldEvaluator {
                 return null;
             }
         }
-        long rowCount =
-                Objects.requireNonNull(statement.effect()).decode().output().rowCount();
+        StatementOutput previous =
+                Objects.requireNonNull(statement.effect()).decode().output();
+        long rowCount = previous.rowCount();
         List<Update> rows = new ArrayList<>();
         List<TableUpdate> updates = new ArrayList<>();
         for (Update output : outputs) {
@@ -318,6 +319,7 @@ final class FoldEvaluator {
         }
         ChunkBuffers corrections = new ChunkBuffers(state.topology().getPartitionCount(), Integer.MAX_VALUE);
         updates.forEach(corrections::add);
+        rows.addAll(0, previous.rows());
         Effect effect = new Effect(
                 List.of(), new StatementOutput(rowCount, Updates.consolidate(rows), false, plan.getResultTypeHash()));
         return new Result(List.of(EncodedEffect.encode(effect)), null, corrections.copyChunks(), host.getUpdateCount());

@@ -9,7 +9,6 @@ import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -121,15 +120,10 @@ public final class OutcomeReplay {
         if (!hasSameColumns(planned, output)) {
             throw createUnavailable("the definition of its result columns has changed");
         }
-        // The rows of a staged statement that reads tables are only the sequencer's corrections.
-        boolean hasRows = (outcome.stageId() == 0 || !planned.readsTables())
-                && !output.rows().isEmpty();
-        if (!hasRows && output.rowCount() > 0 && planned.returnsRows()) {
+        if (planned.returnsRows() && !output.hasAllRows()) {
             throw createUnavailable("its result rows are not retained");
         }
-        return hasRows
-                ? Results.create(planned, output)
-                : new StatementResult(output.rowCount(), UpdateCursor.of(List.of()));
+        return Results.create(planned, output);
     }
 
     /** Discards all but the first {@code statementCount} answered statements. */

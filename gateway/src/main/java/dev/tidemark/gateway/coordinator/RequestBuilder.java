@@ -5,6 +5,7 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.PlanDigest;
+import dev.tidemark.commit.change.ResultBudget;
 import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.protocol.CarriedReads;
@@ -31,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes the current state of a {@link Workspace} as a commit request. */
 final class RequestBuilder {
-    /** The result rows that the outcome of a staged commit retains, in equal shares for its statements. */
-    private static final int MAX_STAGED_RESULT_BYTES = 256 << 10;
-
     private RequestBuilder() {}
 
     /** {@code needsUpload} tells whether to send a plan itself, and not only its digest. */
@@ -51,12 +49,15 @@ final class RequestBuilder {
         int statementCount = live.getSucceededCount() + (live.getError() == null ? 0 : 1);
         List<StatementRequest> statements = new ArrayList<>(statementCount);
         Map<PlanDigest, Bytes> plans = new HashMap<>();
+        ResultBudget resultBudget = new ResultBudget();
         for (LiveStatement statement : live.getStatements().subList(0, statementCount)) {
             ExecutablePlan plan = folding != Folding.NONE && statement.readsTables() ? statement.getPlan() : null;
             if (plan != null && needsUpload.test(plan.getDigest())) {
                 plans.put(plan.getDigest(), plan.getEncoded());
             }
-            Effect effect = findEffect(statement, statements.size() < live.getSucceededCount(), live);
+            Effect effect = live.isStaged()
+                    ? new Effect(List.of(), statement.createStagedOutput(resultBudget))
+                    : findEffect(statement, statements.size() < live.getSucceededCount());
             statements.add(new StatementRequest(
                     plan == null
                             ? null
@@ -161,13 +162,7 @@ final class RequestBuilder {
                 : null;
     }
 
-    private static @Nullable Effect findEffect(LiveStatement statement, boolean hasSucceeded, LiveTransaction live) {
-        if (live.isStaged()) {
-            return new Effect(
-                    List.of(),
-                    statement.createStagedOutput(
-                            MAX_STAGED_RESULT_BYTES / live.getStatements().size()));
-        }
+    private static @Nullable Effect findEffect(LiveStatement statement, boolean hasSucceeded) {
         // A blind statement whose key is taken keeps its effect, because the key may be free by the time of the commit.
         return hasSucceeded || (!statement.readsTables() && statement.getFixedError() == null)
                 ? statement.getEffect()

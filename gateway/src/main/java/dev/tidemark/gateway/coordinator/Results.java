@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.ResultBudget;
 import dev.tidemark.commit.change.ResultRows;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.dataflow.DataflowLimits;
@@ -22,17 +23,22 @@ final class Results {
         return createResult(statement, output.rowCount(), UpdateCursor.of(output.rows()));
     }
 
-    /** Returns the result of a buffered statement. Rows that are in memory stay, for the outcome of the transaction. */
+    /** Returns the result of a buffered statement. Rows that the outcome of the transaction can retain stay in the statement. */
     static StatementResult copyResult(LiveStatement statement, boolean isStaged) {
-        return isStaged
-                ? takeResult(statement, null)
-                : create(statement, statement.getEffect().output());
+        return takeResult(
+                statement,
+                isStaged
+                        ? statement.createStagedOutput(new ResultBudget())
+                        : statement.getEffect().output());
     }
 
-    /** Returns the result of a statement that holds its own rows, with the corrections in {@code output}, if any. */
+    /** Returns the result in {@code output} if that is complete, and otherwise the statement's own rows with its corrections. */
     static StatementResult takeResult(LiveStatement statement, @Nullable StatementOutput output) {
+        if (output != null && output.hasAllRows()) {
+            return create(statement, output);
+        }
         ResultRows rows = statement.takeRows();
-        if (output != null && statement.readsTables()) {
+        if (output != null) {
             output.rows().forEach(update -> rows.add(update.row(), update.diff()));
         }
         return createResult(statement, output == null ? statement.getRowCount() : output.rowCount(), rows.openCursor());
