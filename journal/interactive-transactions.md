@@ -95,3 +95,8 @@ The final fault check logged one failed assertion in a fold. A transaction keeps
 check of the catalog version, and was folded with rows that the tail held from before an ADD COLUMN. They lacked the column: a DELETE returned NULL for
 it, and an upsert logged a retraction of a row that was not the stored one, which stopped the workers. A change of a table's columns now invalidates
 its part of the tail, so such a request catches up from the workers, which pad rows.
+
+The other users of that pair were then tested with eleven kinds of DDL against ten shapes of query. New indexes, constraints and views gave the snapshot's
+rows. Names did not: after two tables were swapped by renaming, a transaction read the new table as it had been at its snapshot, half loaded. `AS OF`
+already refused that, in a wrapper of its own. The check now sits where the pair is made, for every statement that is answered from a snapshot, and gives 40001.
+Planning with the snapshot's own catalog would avoid the retry, but needs old catalogs and dropped indexes on the workers.

@@ -18,6 +18,7 @@ import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -65,13 +66,30 @@ final class ClusterTransaction implements Transaction {
             plan = latestCatalog == catalog ? plan : statement.planner().apply(latestCatalog);
             catalog = latestCatalog;
         }
+        checkNames(statement, catalog);
         state.setCatalog(catalog);
         return openCursor(plan, statement, state.getSource(), null);
+    }
+
+    /**
+     * A statement reads the rows of the snapshot with the definitions of {@code catalog}, which may be newer. If one of its names
+     * has passed to another relation or column since, it would return a state that never existed.
+     */
+    private void checkNames(Statement statement, Catalog catalog) {
+        Long asOfTimestamp = state.getOptions().asOfTimestamp();
+        if (asOfTimestamp != null) {
+            RetiredNames.checkUnchangedSince(
+                    catalog, statement.namedColumns().get(), asOfTimestamp, SqlState.SNAPSHOT_TOO_OLD);
+        } else if (snapshot != null && !state.getOptions().singleQuery()) {
+            RetiredNames.checkUnchangedSince(
+                    catalog, statement.namedColumns().get(), snapshot.getTimestamp(), SqlState.SERIALIZATION_FAILURE);
+        }
     }
 
     private UpdateCursor runValidatedQuery(Statement statement) {
         Workspace current = openWorkspace();
         ExecutablePlan plan = statement.planner().apply(current.getLive().getCatalog());
+        checkNames(statement, current.getLive().getCatalog());
         if (plan.readsFewRows()) {
             return runValidatedQuery(current, statement, plan, true);
         }
@@ -135,6 +153,9 @@ final class ClusterTransaction implements Transaction {
         int index = bufferedSteps.size();
         boolean areKeysChecked = evaluateNext(current, statement, () -> {
             LiveStatement write = live.getStatements().get(index);
+            if (write.readsTables()) {
+                checkNames(statement, live.getCatalog());
+            }
             if (!statement.hidesRowCount()) {
                 write.enableDigest();
             }

@@ -4,20 +4,25 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of a query or write.
  *
  * @param planner returns the plan for a catalog, normally from the plan cache. It is called again if the catalog changes.
+ * @param namedColumns returns the positions of the columns that the text names, by relation id, under the catalog last planned with
  * @param input the rows of COPY; it may block, and throws {@link SqlException} for bad input
  * @param hidesRowCount whether the client does not learn the row count, as for TRUNCATE
  * @param digest returns a hash of the user, the text and the parameter values. It skips any {@code input} that is unread.
  */
 public record Statement(
         Function<Catalog, ExecutablePlan> planner,
+        Supplier<Map<Integer, Set<Integer>>> namedColumns,
         StatementContext context,
         @Nullable UpdateCursor input,
         boolean hidesRowCount,
@@ -25,6 +30,6 @@ public record Statement(
     /** Creates a statement of the system, which no client resubmits. */
     public Statement(
             Function<Catalog, ExecutablePlan> planner, StatementContext context, @Nullable UpdateCursor input) {
-        this(planner, context, input, false, () -> 0);
+        this(planner, Map::of, context, input, false, () -> 0);
     }
 }

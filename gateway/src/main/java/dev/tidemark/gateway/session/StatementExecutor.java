@@ -1,7 +1,6 @@
 package dev.tidemark.gateway.session;
 
 import com.google.common.collect.Lists;
-import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -20,7 +19,6 @@ import dev.tidemark.gateway.transaction.TransactionMachine;
 import dev.tidemark.gateway.view.Subscription;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.sql.catalog.ResultColumn;
-import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.copy.CopyReader;
 import dev.tidemark.sql.expression.Evaluator;
@@ -168,26 +166,13 @@ final class StatementExecutor {
             ResultReceiver receiver) {
         boolean last = position == Position.LAST_IN_QUERY || (position == Position.EXTENDED && reader.isSyncNext());
         Long asOfTimestamp = evaluateTimestamp(asOf, context);
-        Statement statement = createStatement(portal, 0, context, null);
         machine.submitQuery(
-                asOfTimestamp == null ? statement : requireNamesUnchanged(statement, portal, asOfTimestamp),
+                createStatement(portal, 0, context, null),
                 findLocking(portal, context),
                 asOfTimestamp,
                 last,
                 portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes(),
                 receiver);
-    }
-
-    private static Statement requireNamesUnchanged(Statement statement, Portal portal, long timestamp) {
-        return new Statement(
-                catalog -> {
-                    ExecutablePlan plan = statement.planner().apply(catalog);
-                    RetiredNames.checkUnchangedSince(
-                            catalog, portal.getPlan().planned().namedColumns(), timestamp);
-                    return plan;
-                },
-                statement.context(),
-                statement.input());
     }
 
     private void submitWrite(Portal portal, StatementContext context, ResultReceiver receiver) {
@@ -342,6 +327,7 @@ final class StatementExecutor {
                     access.checkRole(portal.getPlan(), catalog);
                     return portal.getExecutable(catalog, partIndex);
                 },
+                () -> portal.getPlan().planned().namedColumns(),
                 context,
                 input,
                 portal.getPlan().getAction() instanceof Action.Truncate,

@@ -114,7 +114,7 @@ public final class Subscription implements UpdateCursor {
         Catalog catalog = request.catalog();
         dependencies = new PlanDependencies(request.namedColumns(), catalog);
         dependencies.checkUnchanged(coordinator.getCatalog());
-        RetiredNames.checkUnchangedSince(catalog, request.namedColumns(), startTimestamp);
+        RetiredNames.checkUnchangedSince(catalog, request.namedColumns(), startTimestamp, SqlState.SNAPSHOT_TOO_OLD);
         plan = Optimizer.replan(request.plan(), catalog);
         compiled = DataflowPlan.compile(plan, catalog);
         frontier = startTimestamp;

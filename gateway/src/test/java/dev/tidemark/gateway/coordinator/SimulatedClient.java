@@ -421,6 +421,7 @@ final class SimulatedClient {
                             action instanceof Action.Write write ? write.plan() : ((Action.Query) action).plan(),
                             catalog);
                 }),
+                Map::of,
                 context,
                 null,
                 false,

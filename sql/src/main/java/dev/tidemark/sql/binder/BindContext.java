@@ -97,7 +97,7 @@ public final class BindContext {
         return positionsByRelation;
     }
 
-    /** Records that a FROM clause names the table of {@code scan}. */
+    /** Records that the statement names the table of {@code scan}. */
     void noteScan(Relation.Scan scan) {
         dependencyIds.add(scan.table().id());
         namedScans.add(scan);

@@ -60,6 +60,7 @@ final class WriteTarget {
     }
 
     List<Scope.Field> createFields(List<Column> row) {
+        context.noteScan(new Relation.Scan(table, row));
         return Scope.createFields(Objects.requireNonNullElse(node.alias(), table.name()), table, row);
     }
 

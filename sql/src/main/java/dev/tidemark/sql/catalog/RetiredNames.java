@@ -55,25 +55,26 @@ public final class RetiredNames {
         return names;
     }
 
-    /** Throws 72000 if a relation or column in {@code namedColumns}, which holds positions by relation id, had another meaning at {@code timestamp}. */
-    public static void checkUnchangedSince(Catalog catalog, Map<Integer, Set<Integer>> namedColumns, long timestamp) {
+    /** Throws {@code errorState} if a relation or column in {@code namedColumns}, which holds positions by relation id, had another meaning at {@code timestamp}. */
+    public static void checkUnchangedSince(
+            Catalog catalog, Map<Integer, Set<Integer>> namedColumns, long timestamp, SqlState errorState) {
         namedColumns.forEach((id, positions) -> {
             if (catalog.views().get(id) instanceof ViewDefinition view) {
-                checkName(catalog, new Name(NO_TABLE, view.name()), timestamp);
+                checkName(catalog, new Name(NO_TABLE, view.name()), timestamp, errorState);
                 return;
             }
             TableDefinition table = catalog.getTable(id);
-            checkName(catalog, new Name(NO_TABLE, table.name()), timestamp);
+            checkName(catalog, new Name(NO_TABLE, table.name()), timestamp, errorState);
             positions.forEach(position -> checkName(
-                    catalog, new Name(id, table.columns().get(position).name()), timestamp));
+                    catalog, new Name(id, table.columns().get(position).name()), timestamp, errorState));
         });
     }
 
-    private static void checkName(Catalog catalog, Name name, long timestamp) {
+    private static void checkName(Catalog catalog, Name name, long timestamp, SqlState errorState) {
         long retiredTimestamp = catalog.retiredNames().getOrDefault(name, Long.MIN_VALUE);
         if (timestamp < retiredTimestamp) {
             throw new SqlException(
-                    SqlState.SNAPSHOT_TOO_OLD,
+                    errorState,
                     "cannot read at timestamp %d: the %s name \"%s\" had another definition until timestamp %d"
                             .formatted(
                                     timestamp,

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameterTypes the declared or inferred type of every parameter
  * @param columns the columns of the rows that the client receives, or null if the statement returns no rows
- * @param namedColumns for each table and view that its FROM clauses name, the positions of the table columns that it names
+ * @param namedColumns for each table and view that it reads by name, the positions of the table columns that it names
  * @param dependsOnCatalog whether another catalog could give it another meaning
  * @param locks what its locking clauses cover
  */

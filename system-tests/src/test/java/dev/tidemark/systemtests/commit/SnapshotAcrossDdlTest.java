@@ -1,0 +1,115 @@
+package dev.tidemark.systemtests.commit;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A transaction reads the rows of its snapshot with the latest definitions. It must never see a state that did not exist. */
+class SnapshotAcrossDdlTest extends ThreeNodeFixture {
+    private static final List<String> QUERIES = List.of(
+            "SELECT id, load, door FROM docks ORDER BY id",
+            "SELECT id FROM docks WHERE load = 10 ORDER BY id",
+            "SELECT id FROM docks WHERE load IS NULL",
+            "SELECT id FROM docks WHERE load < 0",
+            "SELECT id FROM docks ORDER BY load, id LIMIT 2",
+            "SELECT count(load), count(DISTINCT load), min(load), max(load), sum(load) FROM docks",
+            "SELECT load, count(*) FROM docks GROUP BY load ORDER BY load",
+            "SELECT id FROM docks WHERE door NOT IN (SELECT load FROM docks)",
+            "SELECT a.id, b.id FROM docks a LEFT JOIN docks b ON b.load = a.load ORDER BY 1, 2",
+            "SELECT door, total FROM door_totals ORDER BY door");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE INDEX ON docks (load)",
+                "CREATE UNIQUE INDEX ON docks (load)",
+                "ALTER TABLE docks ADD UNIQUE (load)",
+                "ALTER TABLE docks ALTER load SET NOT NULL",
+                "ALTER TABLE docks ADD CHECK (load >= 0)",
+                "ALTER TABLE docks ALTER id TYPE bigint",
+                "ALTER TABLE docks ADD lanes int NOT NULL DEFAULT 7",
+                "ALTER TABLE docks DROP note",
+                "DROP INDEX docks_door",
+                "CREATE INDEX ON door_totals (door)",
+                "CREATE MATERIALIZED VIEW load_counts AS SELECT load, count(*), max(door) FROM docks GROUP BY load"
+            })
+    void queriesSeeTheSnapshotAndAWriteCommitsOnTheCurrentRows(String ddl) throws SQLException {
+        try (Connection session = cluster.connect(1);
+                Connection other = cluster.connect(1)) {
+            createTables(other);
+            List<List<List<String>>> expectedResults = runQueries(other);
+            beginTransaction(session);
+            executeAll(other, "UPDATE docks SET load = id * 100", ddl, "UPDATE docks SET load = load + 1");
+
+            assertThat(runQueries(session)).isEqualTo(expectedResults);
+            executeAll(session, "COMMIT");
+
+            beginTransaction(session);
+            executeAll(other, "UPDATE docks SET load = load + 1", "CREATE INDEX ON docks (door, load)");
+            executeAll(session, "UPDATE docks SET load = load + 1 WHERE door = 1", "COMMIT");
+            assertThat(listRows(other, "SELECT load FROM docks ORDER BY id"))
+                    .hasToString("[[103], [203], [302], [402]]");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE docks RENAME TO old_docks; ALTER TABLE new_docks RENAME TO docks",
+                "DROP TABLE docks CASCADE; CREATE TABLE docks (id int, load int, note int); INSERT INTO docks VALUES (1, 1, 1)",
+                "ALTER TABLE docks RENAME note TO old_note; ALTER TABLE docks RENAME id TO note",
+                "ALTER TABLE docks DROP note; ALTER TABLE docks ADD note int DEFAULT 3"
+            })
+    void nameThatChangedItsMeaningIsASerializationFailure(String script) throws SQLException {
+        for (String statement : List.of("SELECT note FROM docks", "UPDATE docks SET load = 0 RETURNING note")) {
+            try (Connection session = cluster.connect(1);
+                    Connection other = cluster.connect(1)) {
+                createTables(other);
+                beginTransaction(session);
+                executeAll(other, script.split("; "));
+
+                assertThatThrownBy(() -> listRows(session, statement))
+                        .isInstanceOfSatisfying(
+                                SQLException.class,
+                                e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+
+                executeAll(session, "ROLLBACK");
+                beginTransaction(session);
+                assertThat(listRows(session, statement)).isNotEmpty();
+            }
+        }
+    }
+
+    private static void createTables(Connection connection) throws SQLException {
+        executeAll(
+                connection,
+                "DROP TABLE IF EXISTS docks, old_docks, new_docks CASCADE",
+                "CREATE TABLE IF NOT EXISTS notes (id int PRIMARY KEY)",
+                "CREATE TABLE docks (id int PRIMARY KEY, load int, door int, note int)",
+                "CREATE INDEX docks_door ON docks (door)",
+                "CREATE MATERIALIZED VIEW door_totals AS SELECT door, sum(load) AS total FROM docks GROUP BY door",
+                "INSERT INTO docks VALUES (1, 10, 1, 0), (2, 10, 1, 0), (3, NULL, 2, 0), (4, -5, 2, 0)",
+                "CREATE TABLE new_docks AS SELECT * FROM docks WHERE id = 1");
+    }
+
+    private static void beginTransaction(Connection session) throws SQLException {
+        executeAll(session, "SET tidemark.pipeline_mode = 'atomic'", "BEGIN", "SELECT * FROM notes");
+    }
+
+    private static List<List<List<String>>> runQueries(Connection connection) throws SQLException {
+        List<List<List<String>>> results = new ArrayList<>();
+        for (String query : QUERIES) {
+            results.add(listRows(connection, query));
+        }
+        return results;
+    }
+}
