@@ -21,6 +21,9 @@ public final class DispatchOptions {
     @Option(names = "--parcels", description = "Rows of the largest table (default: ${DEFAULT-VALUE}).")
     int parcelCount = 2_000_000;
 
+    @Option(names = "--rate", description = "Statements per second of each shape or mix (default: a closed loop).")
+    int rate;
+
     @Option(
             names = "--input-rate",
             description = "Writes per second to the inputs of views and claims (default: ${DEFAULT-VALUE}).")
@@ -44,6 +47,7 @@ public final class DispatchOptions {
                 "--parcels must be a multiple of %s and at least twice that, but is %s",
                 PARCELS_PER_LANE,
                 parcelCount);
+        checkArgument(rate >= 0, "--rate must not be negative, but is %s", rate);
         checkArgument(inputRate > 0, "--input-rate must be positive, but is %s", inputRate);
     }
 

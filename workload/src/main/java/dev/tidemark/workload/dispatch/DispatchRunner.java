@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs and verifies mixes of shapes on one database. */
 public record DispatchRunner(Database database, DispatchOptions options, TimingOptions timing, Violations violations) {
     private static final int PROBE_RATE = 200;
-    private static final int PROBE_SESSION_COUNT = 8;
+
+    /** Enough for each probe to take 200 ms. Past that, the backlog of the schedule counts as latency. */
+    private static final int PROBE_SESSION_COUNT = 40;
 
     /** Enough sessions for each writer of inputs to take 25 ms. */
     private static final int INPUT_RATE_PER_SESSION = 40;
@@ -65,7 +67,7 @@ public record DispatchRunner(Database database, DispatchOptions options, TimingO
         }
     }
 
-    /** Runs {@code mix} in a closed loop, and checks that the tables changed by exactly the acknowledged row counts. */
+    /** Runs {@code mix}, and checks that the tables changed by exactly the acknowledged row counts. */
     public Result runMix(DispatchOptions.Mix mix, int sessionCount, long seed) throws SQLException {
         List<Shape> inputWriters = mix.shapes().stream()
                 .flatMap(shape -> shape.listInputWriters().stream())
@@ -83,7 +85,8 @@ public record DispatchRunner(Database database, DispatchOptions options, TimingO
                     inputWriters.isEmpty() ? 0 : Math.ceilDiv(options.inputRate, INPUT_RATE_PER_SESSION);
             List<RetryingClient> inputClients = openClients(pool, inputSessionCount, isSerializable);
             Run run = new Run(seed);
-            Histogram latencies = run.startSessions(clients, mix.shapes(), null);
+            Histogram latencies = run.startSessions(
+                    clients, mix.shapes(), options.rate == 0 ? null : run.createSchedule(options.rate));
             Histogram probes = run.startSessions(probeClients, List.of(Shape.PROBE), run.createSchedule(PROBE_RATE));
             Histogram inputs = run.startSessions(inputClients, inputWriters, run.createSchedule(options.inputRate));
             run.tasks.awaitTasks();

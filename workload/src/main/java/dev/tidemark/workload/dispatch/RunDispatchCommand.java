@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "dispatch",
         sortOptions = false,
-        description = "Run guarded corrections and view reads in a closed loop. Replaces the tables named dispatch_*.")
+        description = "Run guarded corrections and view reads. Replaces the tables named dispatch_*.")
 public final class RunDispatchCommand implements Callable<Integer> {
     @Mixin
     UrlOption url = new UrlOption();
