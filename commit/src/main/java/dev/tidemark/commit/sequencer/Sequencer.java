@@ -44,7 +44,7 @@ public final class Sequencer {
     private final ContentionTracker contention = new ContentionTracker();
     private final PlanRegistry plans = new PlanRegistry();
     private final Reservations reservations = new Reservations();
-    private final StageCommitQueue turns;
+    private final StageCommitQueue stageCommits;
     private final LockHistory locks;
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
     private long commitRequestCount;
@@ -65,7 +65,7 @@ public final class Sequencer {
         tail = new Tail(state.lastTimestamp(), maxTailBytes);
         entryWriter = new EntryWriter(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
         foldEvaluator = new FoldEvaluator(tail, plans, contention);
-        turns = new StageCommitQueue(clock);
+        stageCommits = new StageCommitQueue(clock);
         locks = new LockHistory(state.lastTimestamp());
         lastDecayMicros = clock.getMonotonicMicros();
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
@@ -86,7 +86,8 @@ public final class Sequencer {
             case SequencerRequest.Barrier barrier -> entryWriter.sendAfterCommit(recipient, appendBarrier(barrier));
             case SequencerRequest.Fence fence -> entryWriter.sendAfterCommit(recipient, appendFence(fence));
             case SequencerRequest.OpenStage open -> entryWriter.sendAfterCommit(recipient, openStage(open));
-            case SequencerRequest.ClaimRows claim -> entryWriter.sendAfterCommit(recipient, turns.recordClaim(claim));
+            case SequencerRequest.ClaimRows claim ->
+                entryWriter.sendAfterCommit(recipient, stageCommits.recordClaim(claim));
             case SequencerRequest.AllocateSequence allocation ->
                 entryWriter.sendAfterCommit(recipient, allocateSequence(allocation));
             case SequencerRequest.Propose(ControlRecord record) ->
@@ -155,7 +156,7 @@ public final class Sequencer {
     private void orderCommit(PendingCommit pending, boolean isResumed) {
         CommitRequest request = pending.request();
         SequencerResponse response = checkPreconditions(request);
-        if (response == null && mustWaitForTurn(request)) {
+        if (response == null && mustWaitForOlderStage(request)) {
             response = createMismatch(false, StageCommitQueue.RETRY_DELAY_MICROS);
         }
         // A request that would only be deferred again is not folded.
@@ -172,14 +173,14 @@ public final class Sequencer {
         if (!(response instanceof Mismatch mismatch && mismatch.reserved())) {
             releaseReservation(request);
         }
-        turns.recordResponse(request, response);
+        stageCommits.recordResponse(request, response);
         entryWriter.sendAfterCommit(pending.recipient(), response);
     }
 
     /** The holder of a reservation is already delaying small commits, so it finishes first. */
-    private boolean mustWaitForTurn(CommitRequest request) {
+    private boolean mustWaitForOlderStage(CommitRequest request) {
         CommitRequest.StageCommit stage = request.stage();
-        return stage != null && !reservations.isHeldBy(request) && turns.mustWait(stage);
+        return stage != null && !reservations.isHeldBy(request) && stageCommits.mustWait(stage);
     }
 
     /** Returns the response to a request that cannot commit, whatever it read. */
@@ -241,7 +242,7 @@ public final class Sequencer {
                 result.error() == null ? entryWriter.getLastTimestamp() : entryWriter.takeTimestamp());
     }
 
-    /** Returns null if the request must wait for its turn to reserve. */
+    /** Returns null if the request must wait before it may reserve. */
     private @Nullable SequencerResponse handleMismatch(PendingCommit pending, boolean isResumed) {
         CommitRequest request = pending.request();
         CommitRequest.ReservationRequest terms = request.reservation();
@@ -277,7 +278,7 @@ public final class Sequencer {
     }
 
     private SequencerResponse appendChunk(SequencerRequest.AppendChunk request) {
-        turns.recordChunk(request.stageId());
+        stageCommits.recordChunk(request.stageId());
         ClusterState.OpenStage stage = entryWriter.getState().stages().get(request.stageId());
         if (stage == null) {
             return refuseDroppedStage();
@@ -328,7 +329,7 @@ public final class Sequencer {
 
     private SequencerResponse appendProposal(ControlRecord record) {
         if (record instanceof ControlRecord.StageDropped(long droppedStageId)) {
-            turns.endTurn(droppedStageId);
+            stageCommits.removeStage(droppedStageId);
         }
         if (record instanceof ControlRecord.TopologyChanged(Topology topology)
                 && topology.version() != entryWriter.getState().topology().version() + 1) {

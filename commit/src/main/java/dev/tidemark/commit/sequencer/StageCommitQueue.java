@@ -14,15 +14,15 @@ import java.util.stream.Collectors;
 /**
  * Makes staged transactions take turns, in the order in which their stages were opened, for their last catch-up. A staged commit forces a long catch-up on
  * every transaction that reads its tables, which no reservation covers, so a slow one could lose every race against
- * faster ones. Small commits never wait for a turn, and no result depends on one.
+ * faster ones. Small commits never wait in this queue, and no result depends on it.
  *
  * <p>It also keeps the <em>claims</em> by which gateways find out, before a scan, that an older stage changes the same rows.
  */
 final class StageCommitQueue {
-    /** How long a transaction whose turn has not come waits before its next attempt. */
+    /** How long a transaction that is not first in the queue waits before its next attempt. */
     static final long RETRY_DELAY_MICROS = 25_000;
 
-    /** A transaction loses its turn if it sends neither an attempt nor a chunk for this long. */
+    /** A transaction leaves the queue if it sends neither an attempt nor a chunk for this long. */
     static final long IDLE_TIMEOUT_MICROS = 3_000_000;
 
     /** Bounds the memory of the claims, and the work and the size of a response. Further stages are not recorded. */
@@ -30,10 +30,10 @@ final class StageCommitQueue {
 
     private final SequencerClock clock;
     private final Map<Long, Claim> claimsByStageId = new TreeMap<>();
-    private final Map<Long, Turn> turnsByStageId = new HashMap<>();
+    private final Map<Long, Entry> entriesByStageId = new HashMap<>();
 
     /** The claim of a transaction that has had a mismatch, from {@code startMicros} until it is idle since {@code activeMicros}. */
-    private record Turn(long stageId, Set<Integer> readTableIds, long startMicros, long activeMicros) {}
+    private record Entry(long stageId, Set<Integer> readTableIds, long startMicros, long activeMicros) {}
 
     /** {@code commitTimestamp} is 0 while the stage is open. */
     private record Claim(SequencerRequest.ClaimRows request, long activeMicros, long commitTimestamp) {
@@ -52,12 +52,12 @@ final class StageCommitQueue {
     /** Returns whether an older transaction is catching up with a table that {@code stage} changes. */
     boolean mustWait(CommitRequest.StageCommit stage) {
         long nowMicros = clock.getMonotonicMicros();
-        turnsByStageId.values().removeIf(turn -> nowMicros - turn.activeMicros() > IDLE_TIMEOUT_MICROS);
-        return turnsByStageId.values().stream()
-                .anyMatch(turn -> turn.startMicros() <= nowMicros
-                        && turn.stageId() < stage.stageId()
+        entriesByStageId.values().removeIf(entry -> nowMicros - entry.activeMicros() > IDLE_TIMEOUT_MICROS);
+        return entriesByStageId.values().stream()
+                .anyMatch(entry -> entry.startMicros() <= nowMicros
+                        && entry.stageId() < stage.stageId()
                         && !Collections.disjoint(
-                                turn.readTableIds(), stage.keyBounds().keySet()));
+                                entry.readTableIds(), stage.keyBounds().keySet()));
     }
 
     SequencerResponse recordClaim(SequencerRequest.ClaimRows request) {
@@ -81,7 +81,7 @@ final class StageCommitQueue {
                 stageId, (_, claim) -> new Claim(claim.request(), clock.getMonotonicMicros(), claim.commitTimestamp()));
     }
 
-    /** A mismatch claims a turn. It starts after a long retry delay, so a wait for a reservation delays no other stage. */
+    /** A mismatch enqueues the stage. Its entry takes effect after a long retry delay, so a wait for a reservation delays no other stage. */
     void recordResponse(CommitRequest request, SequencerResponse response) {
         CommitRequest.StageCommit stage = request.stage();
         if (stage == null || response instanceof SequencerResponse.CatalogMismatch) {
@@ -89,7 +89,7 @@ final class StageCommitQueue {
         }
         if (!(response instanceof SequencerResponse.Mismatch mismatch)) {
             Claim claim = claimsByStageId.get(stage.stageId());
-            endTurn(stage.stageId());
+            removeStage(stage.stageId());
             if (claim != null && response instanceof SequencerResponse.Committed committed) {
                 claimsByStageId.put(
                         stage.stageId(),
@@ -103,18 +103,19 @@ final class StageCommitQueue {
         Set<Integer> readTableIds = request.reads().listDependencies().stream()
                 .map(ReadSpec::tableId)
                 .collect(Collectors.toSet());
-        turnsByStageId.put(stage.stageId(), new Turn(stage.stageId(), readTableIds, startMicros, startMicros));
+        entriesByStageId.put(stage.stageId(), new Entry(stage.stageId(), readTableIds, startMicros, startMicros));
     }
 
     void recordChunk(long stageId) {
         renewClaim(stageId);
-        turnsByStageId.computeIfPresent(
+        entriesByStageId.computeIfPresent(
                 stageId,
-                (_, turn) -> new Turn(stageId, turn.readTableIds(), turn.startMicros(), clock.getMonotonicMicros()));
+                (_, entry) ->
+                        new Entry(stageId, entry.readTableIds(), entry.startMicros(), clock.getMonotonicMicros()));
     }
 
-    void endTurn(long stageId) {
-        turnsByStageId.remove(stageId);
+    void removeStage(long stageId) {
+        entriesByStageId.remove(stageId);
         claimsByStageId.remove(stageId);
     }
 }

@@ -218,7 +218,7 @@ class SequencerTest {
 
     @Test
     void youngerStageWaitsUntilTheOlderOneCommits() {
-        long olderStageId = claimTurn();
+        long olderStageId = enqueueStage();
         long youngerStageId = log.openStage();
         assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Mismatch.class);
         assertResponse(log.draftInsert(2), Committed.class);
@@ -227,8 +227,8 @@ class SequencerTest {
     }
 
     @Test
-    void turnLastsWhileItsStageGrows() {
-        long olderStageId = claimTurn();
+    void stageStaysQueuedWhileItGrows() {
+        long olderStageId = enqueueStage();
         long youngerStageId = log.openStage();
         log.advanceClock(StageCommitQueue.IDLE_TIMEOUT_MICROS);
         appendChunk(olderStageId, 0);
@@ -275,8 +275,8 @@ class SequencerTest {
     }
 
     @Test
-    void droppedStageLosesItsTurn() {
-        log.submit(new SequencerRequest.Propose(new ControlRecord.StageDropped(claimTurn())));
+    void droppedStageLeavesTheQueue() {
+        log.submit(new SequencerRequest.Propose(new ControlRecord.StageDropped(enqueueStage())));
         long youngerStageId = log.openStage();
         assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Committed.class);
     }
@@ -323,7 +323,7 @@ class SequencerTest {
     }
 
     /** Returns the id of a stage whose transaction has read the whole table and had a mismatch. */
-    private long claimTurn() {
+    private long enqueueStage() {
         long stageId = log.openStage();
         RequestDraft request = log.draftInsert(0).withRead(selectAll()).withStage(stageId, 0);
         log.draftInsert(1).submit();
