@@ -31,6 +31,11 @@ and the general simplifier, which knows that NULL and FALSE both reject a row, r
 over NOT NULL columns to one anti join. A scalar subquery is `count(*)` and `min(value)` with the cardinality error in a
 CASE, so it fails only if the value is used.
 
+An error inside a subquery is an error row, which passes every operator. It therefore failed a statement even if a `CASE` or
+`ON CONFLICT DO UPDATE` never read the value. Putting the guard into the join does not help an upsert, where it depends on the
+results for earlier rows. So a subquery that can fail, and that not every row reads, runs over its domain and gets a
+column for its error, which the reader raises. Other subqueries keep their plans.
+
 What went wrong:
 
 - **Domains grew exponentially.** Each domain copies the outer input, which contains the earlier subqueries and their domains.

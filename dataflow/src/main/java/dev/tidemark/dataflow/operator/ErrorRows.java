@@ -3,10 +3,9 @@ package dev.tidemark.dataflow.operator;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
-import dev.tidemark.core.codec.Codec;
+import dev.tidemark.sql.expression.DeferredErrors;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class ErrorRows {
     static final Row UNKNOWN = Row.of(Bytes.wrap("unknown".getBytes(StandardCharsets.UTF_8)));
 
-    private static final Codec<SqlError> CODEC = Codec.of(SqlError.class);
-
     private ErrorRows() {}
 
     /** Returns whether {@code row}, from a plan with {@code width} columns, is an error row. */
@@ -29,11 +26,11 @@ final class ErrorRows {
     }
 
     static Row create(Row columns, SqlError error) {
-        return columns.concat(Row.of(Bytes.wrap(CODEC.encode(error))));
+        return columns.concat(Row.of(DeferredErrors.encodeError(error)));
     }
 
     static SqlError getError(Row errorRow) {
-        return CODEC.decode(((Bytes) Objects.requireNonNull(errorRow.get(errorRow.getWidth() - 1))).getArray());
+        return DeferredErrors.decodeError(errorRow.get(errorRow.getWidth() - 1));
     }
 
     /** Returns an error row of {@code width} columns with the first {@code knownWidth} columns of {@code row}. */
@@ -46,6 +43,15 @@ final class ErrorRows {
     /** Returns {@code errorRow} with unknown columns appended up to {@code width}. */
     static Row widen(Row errorRow, int width) {
         return createPadded(errorRow, errorRow.getWidth() - 1, width, getError(errorRow));
+    }
+
+    /** Returns an ordinary row with NULL for the unknown columns of {@code errorRow}, and its encoded error as the last column. */
+    static Row toValues(Row errorRow) {
+        int width = errorRow.getWidth() - 1;
+        @Nullable Object[] values = new Object[width];
+        Arrays.setAll(values, index -> UNKNOWN.equals(errorRow.get(index)) ? null : errorRow.get(index));
+        values[width - 1] = errorRow.get(width);
+        return Row.of(values);
     }
 
     /** Returns an error row with the columns {@code sourceColumns} of {@code row}, where -1 means unknown. */

@@ -7,8 +7,10 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.SetFunction;
 import dev.tidemark.sql.function.SetFunctions;
@@ -34,6 +36,9 @@ final class FlatMapNode extends LinearNode {
     /** The input columns that are output. The others become NULL, so that no row carries the array that it stems from. */
     private final BitSet outputColumns;
 
+    /** The key columns of {@link DeferredErrors#CATCH_FUNCTION}, or null for another function. */
+    private final @Nullable BitSet catchKeyColumns;
+
     /** {@code consumer} is the operator that reads the rows of {@code plan}. */
     FlatMapNode(Node input, Plan.FlatMap plan, Plan consumer) {
         super(input);
@@ -46,6 +51,9 @@ final class FlatMapNode extends LinearNode {
         withOrdinality = plan.withOrdinality();
         inputWidth = plan.input().types().size();
         width = plan.types().size();
+        catchKeyColumns = plan.function().equals(DeferredErrors.CATCH_FUNCTION)
+                ? Expressions.collectColumns(plan.arguments().getFirst())
+                : null;
     }
 
     @Override
@@ -65,10 +73,17 @@ final class FlatMapNode extends LinearNode {
         return function.generateRows(Row.of(ExpressionCompiler.evaluateAll(arguments, row, context)));
     }
 
+    private Row catchError(Row errorRow) {
+        return catchKeyColumns == null
+                        || catchKeyColumns.stream().anyMatch(column -> ErrorRows.UNKNOWN.equals(errorRow.get(column)))
+                ? errorRow
+                : ErrorRows.toValues(errorRow);
+    }
+
     private Iterator<Update> expandRow(Update update, Execution execution) {
         Row row = update.row();
         if (ErrorRows.isError(row, inputWidth)) {
-            return List.of(new Update(ErrorRows.widen(row, width), update.diff()))
+            return List.of(new Update(catchError(ErrorRows.widen(row, width)), update.diff()))
                     .iterator();
         }
         Cancellation cancellation = execution.getEnvironment().getCancellation();
@@ -93,7 +108,8 @@ final class FlatMapNode extends LinearNode {
                     return new Update(withOrdinality ? output.concat(Row.of(++position)) : output, update.diff());
                 } catch (SqlException e) {
                     generated = Collections.emptyIterator();
-                    return new Update(ErrorRows.createPadded(row, inputWidth, width, e.getError()), update.diff());
+                    return new Update(
+                            catchError(ErrorRows.createPadded(row, inputWidth, width, e.getError())), update.diff());
                 }
             }
         };

@@ -75,7 +75,9 @@ final class CallBinder {
     private Expression bindFunction(String name, List<Expression> arguments) {
         if (name.equals("coalesce") && !arguments.isEmpty()) {
             List<Expression> operands = context.unifyTypes("COALESCE", arguments);
-            return new Expression.Coalesce(operands, operands.getFirst().type());
+            return new Expression.Coalesce(
+                    Relations.mapAll(operands, clause.createErrorDeferral(operands.getFirst())),
+                    operands.getFirst().type());
         }
         if (!Functions.isSetReturning(name)) {
             return binder.seedVolatileCalls(context.getFunctions().resolveFunction(name, arguments));
@@ -145,6 +147,9 @@ final class CallBinder {
                 filter,
                 type,
                 AggregateCall.isOrdered(resolved.function()) ? order : List.of());
+        if (filter != null) {
+            aggregate = Relations.mapCall(aggregate, deferred.createErrorDeferral(filter));
+        }
         BitSet readIds = ColumnSets.collectIds(Relations.concat(aggregate.getOperands(), Relations.getSortKeys(order)));
         readIds.or(deferred.collectPendingIds());
         Grouping grouping = binder.getScope().findGrouping(readIds);

@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.expression.Expression;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,11 @@ record Clause(
     /** Each result may be attached at another stage of the query, such as before or after its grouping. */
     List<Expression> createRowIdentity() {
         return rowIdentity != null ? rowIdentity : List.of(requireDeferred().addRowIdentity());
+    }
+
+    /** See {@link DeferredColumns#createErrorDeferral}. */
+    UnaryOperator<Expression> createErrorDeferral(Expression unconditional) {
+        return deferred == null ? UnaryOperator.identity() : deferred.createErrorDeferral(unconditional);
     }
 
     Windows requireWindows() {

@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -259,8 +260,7 @@ final class ConflictBinder {
                 ? joined.relation()
                 : target.getDeferred()
                         .applyFilter(joined.relation(), new Expression.Or(List.of(isNew, bindWhere(joined))));
-        Map<Integer, Expression> assigned =
-                target.bindAssignments(node.assignments(), createBinder("UPDATE", joined.columns()));
+        Map<Integer, Expression> assigned = bindAssignments(joined);
         Projection newRow = target.computeRow(
                 applied,
                 IntStream.range(0, existing.size())
@@ -280,8 +280,7 @@ final class ConflictBinder {
         int width = existing.size();
         Expression isUpdated =
                 new Expression.And(List.of(new Expression.Not(createIsNew(existing)), bindWhere(joined)));
-        Map<Integer, Expression> assigned =
-                target.bindAssignments(node.assignments(), createBinder("UPDATE", joined.columns()));
+        Map<Integer, Expression> assigned = bindAssignments(joined);
         Expression updatedRow = BoundWrite.createRow(IntStream.range(0, width)
                 .mapToObj(position -> assigned.getOrDefault(position, existing.get(position)))
                 .toList());
@@ -307,7 +306,21 @@ final class ConflictBinder {
     private Expression bindWhere(Projection joined) {
         return node.where() == null
                 ? Expressions.TRUE
-                : createBinder("WHERE", joined.columns()).bindCondition(node.where(), "WHERE");
+                : createErrorDeferral()
+                        .apply(createBinder("WHERE", joined.columns()).bindCondition(node.where(), "WHERE"));
+    }
+
+    private Map<Integer, Expression> bindAssignments(Projection joined) {
+        Map<Integer, Expression> assigned =
+                target.bindAssignments(node.assignments(), createBinder("UPDATE", joined.columns()));
+        UnaryOperator<Expression> deferral = createErrorDeferral();
+        assigned.replaceAll((_, value) -> deferral.apply(value));
+        return assigned;
+    }
+
+    /** A row that is inserted evaluates neither SET nor WHERE. */
+    private UnaryOperator<Expression> createErrorDeferral() {
+        return target.getDeferred().createErrorDeferral(Expressions.TRUE);
     }
 
     private BoundWrite finishDoUpdate(List<Column> existing, Projection newRow, Set<Integer> assignedPositions) {

@@ -3,6 +3,7 @@ package dev.tidemark.sql.binder;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Comparison;
@@ -12,16 +13,19 @@ import dev.tidemark.sql.function.SetFunctions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Decorrelator;
 import dev.tidemark.sql.logical.Predicates;
+import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan.JoinKind;
+import dev.tidemark.sql.view.LinearPlan;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +40,16 @@ final class DeferredColumns {
     private final BindContext context;
     private final Map<Integer, Producer> producersById = new HashMap<>();
 
-    /** How to add the columns of {@code relation} to an input. */
-    private record Producer(Kind kind, Relation relation, List<Column> columns) {}
+    /** How to add the columns of {@code relation} to an input. If it {@code catchesErrors}, the last of {@code columns} holds its error. */
+    private record Producer(Kind kind, Relation relation, List<Column> columns, boolean catchesErrors) {
+        Producer(Kind kind, Relation relation, List<Column> columns) {
+            this(kind, relation, columns, false);
+        }
+
+        boolean isSubquery() {
+            return kind == Kind.SINGLE_ROW || kind == Kind.OPTIONAL_ROW || kind == Kind.EXISTS;
+        }
+    }
 
     private enum Kind {
         /** The relation is one operator over {@link Relation#UNIT}, which the input replaces. */
@@ -105,9 +117,15 @@ final class DeferredColumns {
     }
 
     /** Defers a subquery that has at most one row, and exactly one unless {@code isOptional}. */
-    void addRow(Relation subquery, boolean isOptional) {
+    void addRow(Projection subquery, boolean isOptional) {
         addProducer(new Producer(
-                isOptional ? Kind.OPTIONAL_ROW : Kind.SINGLE_ROW, subquery, Relations.getOutputs(subquery)));
+                isOptional ? Kind.OPTIONAL_ROW : Kind.SINGLE_ROW,
+                subquery.relation(),
+                Relations.removeDuplicates(subquery.columns())));
+    }
+
+    void addRow(Relation.Aggregate subquery) {
+        addRow(new Projection(subquery, subquery.columns()), false);
     }
 
     Column addExists(Relation subquery) {
@@ -119,6 +137,56 @@ final class DeferredColumns {
     private List<Column> addProducer(Producer producer) {
         producer.columns().forEach(column -> producersById.put(column.index(), producer));
         return producer.columns();
+    }
+
+    /**
+     * Returns a rewrite for expressions that not every row evaluates. After it, a subquery's error is raised only where its value is read.
+     * It must be applied to every expression that reads such a subquery, except for the subqueries that {@code unconditional} reads.
+     */
+    UnaryOperator<Expression> createErrorDeferral(Expression unconditional) {
+        Map<Integer, Expression> replacements = new HashMap<>();
+        Expressions.visitNodes(unconditional, node -> {
+            if (node instanceof Column column) {
+                replacements.put(column.index(), column);
+            }
+        });
+        return expression -> deferErrors(expression, replacements);
+    }
+
+    private Expression deferErrors(Expression expression, Map<Integer, Expression> replacements) {
+        BitSet ids = Expressions.collectColumns(expression);
+        for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+            Producer producer = producersById.get(id);
+            if (producer != null && !producer.catchesErrors() && !replacements.containsKey(id)) {
+                deferProducerErrors(producer.columns().getFirst(), replacements);
+            }
+        }
+        return context.getPlanning().substitute(expression, replacements);
+    }
+
+    private void deferProducerErrors(Column column, Map<Integer, Expression> replacements) {
+        rewriteProducer(column, expression -> deferErrors(expression, replacements));
+        Producer producer = Objects.requireNonNull(producersById.get(column.index()));
+        boolean canFail = Relations.containsNode(producer.relation(), DeferredColumns::canFail);
+        if (canFail && producer.isSubquery()) {
+            Column error = context.getPlanning().createColumn(SqlType.BYTEA);
+            producer.columns()
+                    .forEach(value -> replacements.put(value.index(), DeferredErrors.checkError(error, value)));
+            addProducer(new Producer(
+                    producer.kind(), producer.relation(), Relations.concat(producer.columns(), List.of(error)), true));
+        } else if (canFail && producer.relation() instanceof Relation.Extend computed) {
+            // As a column, the operand of IN would be evaluated outside of the subquery that compares it.
+            replacements.put(column.index(), computed.expressions().getFirst());
+        } else {
+            producer.columns().forEach(value -> replacements.put(value.index(), value));
+        }
+    }
+
+    private static boolean canFail(Relation operator) {
+        return operator instanceof Relation.FlatMap
+                || Relations.listOwnExpressions(operator).stream()
+                        .map(Expressions::foldConstants)
+                        .anyMatch(LinearPlan::canFail);
     }
 
     boolean isReadBy(Expression expression) {
@@ -150,7 +218,10 @@ final class DeferredColumns {
             // While it is absent, the mapper does not come back here for the producer's own columns.
             removeProducer(producer);
             addProducer(new Producer(
-                    producer.kind(), Relations.mapExpressions(producer.relation(), mapper), producer.columns()));
+                    producer.kind(),
+                    Relations.mapExpressions(producer.relation(), mapper),
+                    producer.columns(),
+                    producer.catchesErrors()));
         }
     }
 
@@ -247,6 +318,9 @@ final class DeferredColumns {
     }
 
     private Relation attachProducer(Relation input, Producer producer) {
+        if (producer.catchesErrors()) {
+            return attachCatchingErrors(input, producer);
+        }
         Decorrelator decorrelator = context.getDecorrelator();
         return switch (producer.kind()) {
             case OPERATOR -> {
@@ -276,6 +350,20 @@ final class DeferredColumns {
                         List.of(new Comparison(ComparisonOperator.GREATER, count, ZERO)));
             }
         };
+    }
+
+    private Relation attachCatchingErrors(Relation input, Producer producer) {
+        List<Column> values = producer.columns().subList(0, producer.columns().size() - 1);
+        Projection subquery = context.getPlanning().renumberColumns(new Projection(producer.relation(), values));
+        List<Column> innerValues =
+                producer.kind() == Kind.EXISTS ? context.getPlanning().createColumnsFor(values) : subquery.columns();
+        return context.getDecorrelator()
+                .joinCatchingErrors(
+                        input,
+                        subquery.relation(),
+                        (left, right) -> new Projection(
+                                attachProducer(left, new Producer(producer.kind(), right, innerValues)), innerValues),
+                        producer.columns());
     }
 
     private Relation attachRowNumber(Relation input, Column number, Column identity) {

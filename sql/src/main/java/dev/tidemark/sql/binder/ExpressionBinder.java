@@ -270,7 +270,9 @@ final class ExpressionBinder {
                 choice.otherwise() == null ? new Constant(null, SqlType.UNKNOWN) : bind(choice.otherwise());
         List<Expression> results =
                 context.unifyTypes("CASE", Relations.concat(List.of(otherwise), bindAll(choice.results())));
-        return new Expression.Case(conditions, List.copyOf(results.subList(1, results.size())), results.getFirst());
+        return Expressions.mapChildren(
+                new Expression.Case(conditions, List.copyOf(results.subList(1, results.size())), results.getFirst()),
+                clause.createErrorDeferral(conditions.getFirst()));
     }
 
     private static Expression locateError(int position, Supplier<Expression> binding) {

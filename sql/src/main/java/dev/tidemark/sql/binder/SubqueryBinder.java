@@ -58,20 +58,18 @@ final class SubqueryBinder {
         Projection subquery = bindQuery(query).materialize(context);
         boolean hasOneRow = RelationProperties.hasExactlyOneRow(subquery.relation());
         if (hasOneRow || hasAtMostOneRow(subquery.relation())) {
-            deferred.addRow(subquery.relation(), !hasOneRow);
+            deferred.addRow(subquery, !hasOneRow);
             return List.copyOf(subquery.columns());
         }
         Column rowCount = planning.createColumn(SqlType.INT8);
         List<Column> values = planning.createColumnsFor(subquery.columns());
         List<AggregateCall> calls =
                 subquery.columns().stream().map(AggregateCall::createAnyValue).toList();
-        deferred.addRow(
-                new Relation.Aggregate(
-                        subquery.relation(),
-                        List.of(),
-                        Relations.concat(values, List.of(rowCount)),
-                        Relations.concat(calls, List.of(AggregateCall.COUNT_ROWS))),
-                false);
+        deferred.addRow(new Relation.Aggregate(
+                subquery.relation(),
+                List.of(),
+                Relations.concat(values, List.of(rowCount)),
+                Relations.concat(calls, List.of(AggregateCall.COUNT_ROWS))));
         return Relations.mapAll(
                 values,
                 value -> Guards.raiseIf(
@@ -95,15 +93,12 @@ final class SubqueryBinder {
         RowOrders.Ordered rows = context.getRowOrders().deriveTotalOrder(subquery.relation());
         Expression element = context.resolveUnknown(getOnlyColumn(subquery.outputs()));
         Column array = planning.createColumn(ExpressionBinder.toArrayType(element.type()));
-        deferred.addRow(
-                new Relation.Aggregate(
-                        rows.relation(),
-                        List.of(),
-                        List.of(array),
-                        List.of(new AggregateCall(
-                                        "array_agg", List.of(element), false, null, array.type(), subquery.order())
-                                .withInputOrder(rows.order()))),
-                false);
+        deferred.addRow(new Relation.Aggregate(
+                rows.relation(),
+                List.of(),
+                List.of(array),
+                List.of(new AggregateCall("array_agg", List.of(element), false, null, array.type(), subquery.order())
+                        .withInputOrder(rows.order()))));
         return new Expression.Coalesce(List.of(array, new Constant(Row.EMPTY, array.type())), array.type());
     }
 

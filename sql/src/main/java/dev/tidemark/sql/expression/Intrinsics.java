@@ -107,7 +107,8 @@ public final class Intrinsics {
                         ? findSetting(name.toLowerCase(Locale.ROOT), context)
                         : null;
             case Entropy.FUNCTION, Entropy.ASCENDING_FUNCTION -> Entropy.compileCall(call, arguments);
-            case DeferredErrors.FUNCTION -> DeferredErrors.compileCall(arguments[0]);
+            case DeferredErrors.DEFER_FUNCTION -> DeferredErrors.compileDefer(arguments[0]);
+            case DeferredErrors.RAISE_FUNCTION -> DeferredErrors.compileRaise(arguments[0]);
             case REPRESENTATION ->
                 (row, context) -> Bytes.wrap(Row.of(ExpressionCompiler.evaluateAll(arguments, row, context))
                         .getEncoded());

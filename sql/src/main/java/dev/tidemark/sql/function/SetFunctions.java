@@ -5,6 +5,7 @@ import com.google.common.collect.Iterators;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
+import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.value.DateTimes;
 import dev.tidemark.sql.value.Intervals;
 import dev.tidemark.sql.value.JsonText;
@@ -110,6 +111,10 @@ public final class SetFunctions {
             return switch (identifier) {
                 case KeyConflicts.SKIP_FUNCTION -> KeyConflicts::skipConflicts;
                 case KeyConflicts.UPDATE_FUNCTION -> KeyConflicts::updateConflicts;
+                case DeferredErrors.CATCH_FUNCTION ->
+                    arguments -> List.of(
+                                    SetFunctions.<Row>getValue(arguments, 1).concat(Row.of(new Object[1])))
+                            .iterator();
                 case WindowFunctions.FUNCTION -> WindowFunctions::expandPartition;
                 default -> OVERLOADS.getImplementation(identifier);
             };

@@ -2,15 +2,18 @@ package dev.tidemark.sql.logical;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan.JoinKind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,48 @@ public final class Decorrelator {
                 context.checkRelation(context.runNested(() -> removeCorrelation(kind, left, right, conditions)));
         assert RelationValidator.validateSubtree(join);
         return join;
+    }
+
+    /**
+     * Joins {@code left} with a subquery that has at most one row, and turns the subquery's errors into values.
+     *
+     * @param join joins a relation with the subquery that it is given, and returns the subquery's values
+     * @param columns those that get the values, followed by the one that gets the encoded error or NULL
+     */
+    public Relation joinCatchingErrors(
+            Relation left, Relation subquery, BiFunction<Relation, Relation, Projection> join, List<Column> columns) {
+        BitSet correlatedIds = Relations.collectAllIds(subquery);
+        correlatedIds.and(Relations.getOutputIds(left));
+        if (correlatedIds.isEmpty()) {
+            return new Relation.Join(
+                    JoinKind.LEFT,
+                    left,
+                    catchErrors(join.apply(Relation.UNIT, subquery), List.of(), columns),
+                    List.of());
+        }
+        if (Repeatability.hasUnrepeatableNumbers(findDomainSource(left, correlatedIds))) {
+            Column rowNumber = context.createColumn(SqlType.INT8);
+            return catchErrors(
+                    join.apply(new Relation.Ordinal(left, null, rowNumber), subquery), List.of(rowNumber), columns);
+        }
+        Domain domain = createDomain(left, subquery);
+        Projection values = join.apply(domain.values().relation(), domain.dependent());
+        return new Relation.Join(
+                JoinKind.LEFT,
+                domain.outer(),
+                catchErrors(values, domain.values().columns(), columns),
+                domain.conditions());
+    }
+
+    /** Keeps one row for each value of {@code keys}, which is one with an error if there is any. */
+    private static Relation catchErrors(Projection values, List<Column> keys, List<Column> columns) {
+        List<Expression> arguments = List.of(
+                new Expression.Tuple(List.copyOf(keys), SqlType.RECORD),
+                new Expression.Tuple(List.copyOf(values.columns()), SqlType.RECORD));
+        return Relations.keepFirstRow(
+                new Relation.FlatMap(values.relation(), DeferredErrors.CATCH_FUNCTION, arguments, false, columns),
+                keys,
+                List.of(new AggregateCall.Ordering(columns.getLast(), false, false)));
     }
 
     private Relation removeCorrelation(JoinKind kind, Relation left, Relation right, List<Expression> conditions) {

@@ -23,6 +23,7 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "migrations.sql, false",
         "windows.sql, false",
         "expressions.sql, false",
+        "subquery-errors.sql, false",
         "evaluation.sql, false"
     })
     void agreesWithPostgres(String scriptName, boolean usesSimpleQueries) throws IOException, SQLException {
