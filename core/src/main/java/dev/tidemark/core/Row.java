@@ -99,6 +99,7 @@ public final class Row {
         return VALUE_BYTES
                 + switch (value) {
                     case String text -> text.length();
+                    case PaddedText padded -> padded.text().length();
                     case Row row -> row.estimateHeapBytes();
                     case Bytes bytes -> bytes.getLength();
                     case Jsonb jsonb -> jsonb.getText().length();

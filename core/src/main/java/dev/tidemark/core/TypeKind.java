@@ -41,7 +41,7 @@ public enum TypeKind {
     RECORD("record", 2249, 2287),
     /** {@link String}: a literal or parameter whose type is not resolved yet. */
     UNKNOWN("unknown", 705, 0),
-    /** {@link String} without trailing spaces; the text format pads it to the declared length. */
+    /** {@link String} without trailing spaces; the text format pads it to the declared length. Without one it is a {@link PaddedText}. */
     BPCHAR("character", 1042, 1014),
     /** {@link Long}: microseconds since midnight. */
     TIME("time without time zone", 1083, 1183),

@@ -16,7 +16,7 @@ public final class Values {
         }
         return switch (left) {
             case Long value -> Long.compare(value, (Long) right);
-            case String value -> compareCodePoints(value, (String) right);
+            case String value when right instanceof String other -> compareCodePoints(value, other);
             case Boolean value -> Boolean.compare(value, (Boolean) right);
             case Double value -> Double.compare(value + 0.0, (Double) right + 0.0);
             case BigDecimal value -> value.compareTo((BigDecimal) right);

@@ -3,6 +3,7 @@ package dev.tidemark.core.codec;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Jsonb;
+import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -85,6 +86,7 @@ public final class KeyCodec {
             case BigDecimal number -> writeDecimal(writer, number);
             case Bytes bytes -> writeEscaped(writer, bytes.getArray());
             case Jsonb jsonb -> writeEscaped(writer, jsonb.getSortKey().getArray());
+            case PaddedText padded -> writeValue(writer, padded.text());
             case UUID uuid -> {
                 writer.writeByte(PRESENT);
                 writer.writeFixedLong(uuid.getMostSignificantBits());

@@ -3,6 +3,7 @@ package dev.tidemark.core.codec;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Jsonb;
+import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -24,6 +25,7 @@ public final class ValueCodec {
     private static final int INTERVAL = 9;
     private static final int ROW = 10;
     private static final int JSONB = 11;
+    private static final int PADDED_TEXT = 12;
 
     private ValueCodec() {}
 
@@ -108,6 +110,11 @@ public final class ValueCodec {
                 writer.writeByte(JSONB);
                 writer.writeString(jsonb.getText());
             }
+            case PaddedText padded -> {
+                writer.writeByte(PADDED_TEXT);
+                writer.writeString(padded.text());
+                writer.writeUnsigned(padded.spaceCount());
+            }
             default -> throw new IllegalArgumentException(value.getClass() + " does not represent a SQL value");
         }
     }
@@ -142,6 +149,7 @@ public final class ValueCodec {
             case UUID_TAG -> new UUID(reader.readFixedLong(), reader.readFixedLong());
             case INTERVAL -> new Interval((int) reader.readSigned(), (int) reader.readSigned(), reader.readSigned());
             case JSONB -> new Jsonb(reader.readString());
+            case PADDED_TEXT -> new PaddedText(reader.readString(), (int) reader.readUnsigned());
             case ROW -> Row.wrapEncoded(reader.readBytes());
             default -> throw new IllegalArgumentException("unknown value tag " + tag);
         };

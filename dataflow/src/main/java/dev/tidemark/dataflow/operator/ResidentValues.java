@@ -3,6 +3,7 @@ package dev.tidemark.dataflow.operator;
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Jsonb;
+import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.dataflow.source.RowOrder;
@@ -110,6 +111,7 @@ final class ResidentValues implements ValueMultiset {
         return switch (value) {
             case String text -> ENTRY_BYTES + text.length();
             case Jsonb jsonb -> ENTRY_BYTES + 3L * jsonb.getText().length();
+            case PaddedText padded -> ENTRY_BYTES + padded.text().length();
             case Bytes bytes -> ENTRY_BYTES + bytes.getLength();
             case Row row -> Execution.estimateBytes(row);
             default -> ENTRY_BYTES;

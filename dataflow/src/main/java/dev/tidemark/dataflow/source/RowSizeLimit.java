@@ -3,6 +3,7 @@ package dev.tidemark.dataflow.source;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Limits;
+import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
@@ -53,6 +54,7 @@ public enum RowSizeLimit {
     public static long measureValue(@Nullable Object value) {
         return switch (value) {
             case String text -> measureText(text);
+            case PaddedText padded -> measureText(padded.text()) + padded.spaceCount();
             case Row row -> 1 + measureColumns(row, row.getWidth());
             case Bytes bytes -> bytes.getLength();
             case Jsonb jsonb -> measureText(jsonb.getText());

@@ -73,7 +73,9 @@ columnConstraint
     ;
 sequenceOption: (START WITH? | INCREMENT BY? | CACHE) signedInteger | NO (MINVALUE | MAXVALUE | CYCLE);
 signedInteger: '-'? INTEGER;
-tableConstraint: (CONSTRAINT identifier)? (PRIMARY KEY nameList | UNIQUE nameList | CHECK '(' expression ')');
+tableConstraint
+    : (CONSTRAINT name=identifier)? (PRIMARY KEY nameList | UNIQUE nameList | CHECK '(' expression ')' | NOT NULL column=identifier)
+    ;
 alteration
     : ADD tableConstraint                                                             # addConstraint
     | ADD COLUMN? ifNotExists? columnDefinition                                       # addColumn

@@ -43,7 +43,7 @@ public final class BindContext {
     private final BitSet referencedColumnIds = new BitSet();
     private final List<Map.Entry<QueryNode, List<LockedRows>>> lockedRows = new ArrayList<>(0);
 
-    private boolean readsObjectNames;
+    private final SchemaTracker schemaTracker;
 
     private final VolatileCalls volatileCalls = new VolatileCalls();
     private final RowOrders rowOrders = new RowOrders(planning);
@@ -55,12 +55,8 @@ public final class BindContext {
         this.declaredTypes = parameterTypes;
         this.parameterTypes = new ArrayList<>(parameterTypes);
         Collections.replaceAll(this.parameterTypes, ParsedStatement.STRING_LITERAL_TYPE, SqlType.UNKNOWN);
-        this.functions = new Functions(
-                () -> {
-                    readsObjectNames = true;
-                    return catalog;
-                },
-                this::assignParameterType);
+        this.schemaTracker = new SchemaTracker(catalog);
+        this.functions = new Functions(schemaTracker, this::assignParameterType);
     }
 
     public Catalog getCatalog() {
@@ -122,7 +118,11 @@ public final class BindContext {
 
     /** Returns whether the statement has resolved a name in the catalog so far, even if its plan reads no table. */
     public boolean dependsOnCatalog() {
-        return !dependencyIds.isEmpty() || readsObjectNames;
+        return !dependencyIds.isEmpty() || schemaTracker.readsNames();
+    }
+
+    public SchemaTracker getSchemaTracker() {
+        return schemaTracker;
     }
 
     SystemCatalog getSystemCatalog() {

@@ -135,6 +135,7 @@ public final class Binder {
                     .bind(node);
             Expression converted =
                     context.castForColumn(value, column.withType(column.type().withoutModifiers()));
+            checkReadsNoNames("a DEFAULT expression");
             // A literal takes the type of the column; another value keeps its own until it is assigned.
             boolean keepsType = !value.type().equals(SqlType.UNKNOWN)
                     && Casts.isAllowed(value.type(), column.type(), CastContext.ASSIGNMENT);
@@ -161,7 +162,15 @@ public final class Binder {
         if (Expressions.isVolatile(predicate)) {
             throw SqlException.createUnsupported("a volatile function in a check constraint");
         }
+        checkReadsNoNames("a check constraint");
         return Expressions.foldConstants(predicate);
+    }
+
+    /** A stored expression would not follow later changes of the catalog. */
+    private void checkReadsNoNames(String construct) {
+        if (context.getSchemaTracker().readsNames()) {
+            throw SqlException.createUnsupported("a cast to regclass in " + construct);
+        }
     }
 
     private BoundWrite bindWrite(DataStatement.Target target, Function<Scope, BoundWrite> binding) {

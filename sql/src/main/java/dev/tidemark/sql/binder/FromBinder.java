@@ -100,7 +100,9 @@ final class FromBinder {
         TableDefinition table = RelationNames.getTable(context.getCatalog(), name);
         Relation.Scan scan = planning.createScan(table);
         context.noteScan(scan);
-        return new Source(scan, Scope.createFields(name.name(), table, scan.columns()));
+        List<Scope.Field> fields = Scope.createFields(name.name(), table, scan.columns());
+        context.getSchemaTracker().noteTable(table.id(), fields);
+        return new Source(scan, fields);
     }
 
     static Source createSystemScan(
@@ -120,10 +122,9 @@ final class FromBinder {
 
     Source createSource(@Nullable String relationName, BoundQuery query) {
         Projection projection = query.moveOrderToRelation(context).materialize(context);
-        return new Source(
-                projection.relation(),
-                Scope.addOrigins(
-                        createFields(relationName, query.names(), projection.columns()), query.origins()::get));
+        List<Scope.Field> fields = createFields(relationName, query.names(), projection.columns());
+        context.getSchemaTracker().noteSubquery(fields);
+        return new Source(projection.relation(), Scope.addOrigins(fields, query.origins()::get));
     }
 
     static Source applyAlias(Source source, FromNode.@Nullable Alias alias) {

@@ -28,7 +28,7 @@ final class WholeRows {
         boolean isCount = name.equals("count") && !call.distinct();
         return call.arguments().stream()
                 .map(argument -> (isCount || JSON_FUNCTIONS.contains(name))
-                                && findFields(argument) instanceof List<Scope.Field> fields
+                                && findFields(argument, !isCount) instanceof List<Scope.Field> fields
                         ? selectIfPresent(
                                 fields, isCount ? Expressions.TRUE : createObject(fields, name.contains("jsonb")))
                         : binder.bind(argument))
@@ -37,14 +37,15 @@ final class WholeRows {
 
     /** Returns the columns of a whole row or of a row constructor, or else the single value. */
     List<Expression> bindFields(ExpressionNode node) {
-        return findFields(node) instanceof List<Scope.Field> fields
+        return findFields(node, true) instanceof List<Scope.Field> fields
                 ? fields.stream().<Expression>map(Scope.Field::column).toList()
                 : binder.bindElements(node);
     }
 
-    private @Nullable List<Scope.Field> findFields(ExpressionNode node) {
+    private @Nullable List<Scope.Field> findFields(ExpressionNode node, boolean readsColumns) {
         List<Scope.Field> fields = binder.getScope().findWholeRow(node);
-        if (fields != null) {
+        if (fields != null && readsColumns) {
+            binder.getContext().getSchemaTracker().noteWholeRow(fields);
             fields.forEach(field -> binder.getContext().noteReference(field.column()));
         }
         return fields;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param numbering how an identity column maps its sequence to values; null stands for {@link Numbering#DEFAULT}
  * @param wasNullable whether the column had no NOT NULL constraint at some earlier timestamp
  * @param serial whether the sequence is a default, which can be replaced, instead of an identity
+ * @param notNullName the name of the NOT NULL constraint, or null if it derives from the current names of the table and the column
  */
 public record ColumnDefinition(
         String name,
@@ -27,18 +28,19 @@ public record ColumnDefinition(
         boolean generatedAlways,
         @Nullable Numbering numbering,
         boolean wasNullable,
-        boolean serial) {
+        boolean serial,
+        @Nullable String notNullName) {
     /** The sequence's value 1 becomes {@code firstValue}, which differs from {@code start} only after RESTART WITH. */
     public record Numbering(long start, long firstValue, long increment) {
         public static final Numbering DEFAULT = new Numbering(1, 1, 1);
     }
 
     public static ColumnDefinition of(String name, SqlType type) {
-        return new ColumnDefinition(name, type, false, null, null, null, false, false, null, false, false);
+        return new ColumnDefinition(name, type, false, null, null, null, false, false, null, false, false, null);
     }
 
     public static ColumnDefinition createHidden(String name, SqlType type) {
-        return new ColumnDefinition(name, type, false, null, null, null, true, false, null, false, false);
+        return new ColumnDefinition(name, type, false, null, null, null, true, false, null, false, false, null);
     }
 
     public Numbering getNumbering() {
@@ -51,20 +53,24 @@ public record ColumnDefinition(
     }
 
     public ColumnDefinition withName(String newName) {
-        return withDeclaration(newName, type, notNull, wasNullable);
+        return withDeclaration(newName, type, notNull, wasNullable, notNullName);
     }
 
     public ColumnDefinition withType(SqlType newType) {
-        return withDeclaration(name, newType, notNull, wasNullable);
+        return withDeclaration(name, newType, notNull, wasNullable, notNullName);
     }
 
     public ColumnDefinition withNotNull(boolean isNotNull) {
-        return withDeclaration(name, type, isNotNull, wasNullable);
+        return withDeclaration(name, type, isNotNull, wasNullable, isNotNull ? notNullName : null);
+    }
+
+    public ColumnDefinition withNotNullName(@Nullable String constraintName) {
+        return withDeclaration(name, type, notNull, wasNullable, constraintName);
     }
 
     /** Returns the column with a NOT NULL constraint that rows at earlier timestamps may violate. */
     public ColumnDefinition withAddedNotNull() {
-        return withDeclaration(name, type, true, true);
+        return withDeclaration(name, type, true, true, notNullName);
     }
 
     public ColumnDefinition withDefault(@Nullable Expression value) {
@@ -91,11 +97,16 @@ public record ColumnDefinition(
                 isGeneratedAlways,
                 newNumbering,
                 wasNullable,
-                isSerial);
+                isSerial,
+                notNullName);
     }
 
     private ColumnDefinition withDeclaration(
-            String newName, SqlType newType, boolean isNotNull, boolean isFormerlyNullable) {
+            String newName,
+            SqlType newType,
+            boolean isNotNull,
+            boolean isFormerlyNullable,
+            @Nullable String newNotNullName) {
         return new ColumnDefinition(
                 newName,
                 newType,
@@ -107,7 +118,8 @@ public record ColumnDefinition(
                 generatedAlways,
                 numbering,
                 isFormerlyNullable,
-                serial);
+                serial,
+                newNotNullName);
     }
 
     private ColumnDefinition withValues(@Nullable Expression newDefault, @Nullable Object newMissingValue) {
@@ -122,6 +134,7 @@ public record ColumnDefinition(
                 generatedAlways,
                 numbering,
                 wasNullable,
-                serial);
+                serial,
+                notNullName);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A stored table, hash-partitioned by its primary key. Ids are unique among all catalog objects and never reused. */
 public record TableDefinition(
@@ -23,8 +24,24 @@ public record TableDefinition(
         List<UniqueConstraint> uniqueConstraints,
         List<CheckConstraint> checks,
         List<LocalAccumulation> accumulations) {
-    /** An ordered index that each replica derives from its own rows. */
-    public record Index(int id, String name, List<Integer> columns) {}
+    /**
+     * An ordered index that each replica derives from its own rows.
+     *
+     * @param otherColumns the columns that its INCLUDE and WHERE clauses name, or null for none; dropping one drops the index
+     */
+    public record Index(
+            int id,
+            String name,
+            List<Integer> columns,
+            @Nullable List<Integer> otherColumns) {
+        public Index(int id, String name, List<Integer> columns) {
+            this(id, name, columns, null);
+        }
+
+        public boolean dependsOn(int position) {
+            return columns.contains(position) || (otherColumns != null && otherColumns.contains(position));
+        }
+    }
 
     /** A constraint whose keys are stored in the {@link TableKind#UNIQUE_KEYS} table {@code keyTableId}. It is {@code primary} if it was added to an existing table as its PRIMARY KEY, and {@code indexOnly} if CREATE UNIQUE INDEX added it. */
     public record UniqueConstraint(

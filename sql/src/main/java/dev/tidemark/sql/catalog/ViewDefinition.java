@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     view. Turn it on for a view that is mostly read whole and
  *     whose inputs get no large writes. See journal/materialized-views.md.
  * @param namedColumns the positions of the columns that the query names, by table id, or null if release 0.2.0 or earlier stored it
+ * @param schemaReferences null if release 0.2.0 or earlier stored it
  */
 public record ViewDefinition(
         int id,
@@ -30,7 +31,8 @@ public record ViewDefinition(
         List<TableDefinition.Index> indexes,
         @Nullable List<ViewFragment> fragments,
         boolean resultTable,
-        @Nullable Map<Integer, Set<Integer>> namedColumns) {
+        @Nullable Map<Integer, Set<Integer>> namedColumns,
+        @Nullable SchemaReferences schemaReferences) {
     public ViewDefinition(
             int id,
             String name,
@@ -40,14 +42,26 @@ public record ViewDefinition(
             Plan plan,
             Set<Integer> dependencyIds,
             boolean resultTable) {
-        this(id, name, materialized, columnNames, queryText, plan, dependencyIds, List.of(), null, resultTable, null);
+        this(
+                id,
+                name,
+                materialized,
+                columnNames,
+                queryText,
+                plan,
+                dependencyIds,
+                List.of(),
+                null,
+                resultTable,
+                null,
+                null);
     }
 
     public List<ViewFragment> listFragments() {
         return fragments == null ? List.of() : fragments;
     }
 
-    public ViewDefinition withNamedColumns(Map<Integer, Set<Integer>> columns) {
+    public ViewDefinition withReferences(Map<Integer, Set<Integer>> columns, SchemaReferences references) {
         return new ViewDefinition(
                 id,
                 name,
@@ -59,7 +73,8 @@ public record ViewDefinition(
                 indexes,
                 fragments,
                 resultTable,
-                columns);
+                columns,
+                references);
     }
 
     public ViewDefinition withIndexes(List<TableDefinition.Index> newIndexes) {
@@ -74,7 +89,8 @@ public record ViewDefinition(
                 newIndexes,
                 fragments,
                 resultTable,
-                namedColumns);
+                namedColumns,
+                schemaReferences);
     }
 
     public ViewDefinition withStorage(Plan finishingPlan, @Nullable List<ViewFragment> newFragments) {
@@ -89,6 +105,7 @@ public record ViewDefinition(
                 indexes,
                 newFragments,
                 resultTable,
-                namedColumns);
+                namedColumns,
+                schemaReferences);
     }
 }

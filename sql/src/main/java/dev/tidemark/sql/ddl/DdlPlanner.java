@@ -122,6 +122,7 @@ public final class DdlPlanner {
         TableEditor table = TableEditor.createTable(
                 editor, new Binder(context), create.name().name(), create.columns(), primaryKey);
         constraints.forEach(table::addConstraint);
+        table.nameNotNullConstraints();
     }
 
     /** The first step adds the pending table, and the last one gives it its name and rows. */

@@ -11,6 +11,7 @@ import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
@@ -28,6 +29,8 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -90,9 +93,12 @@ final class TableEditor {
 
     /** Applies {@code alterations} in PostgreSQL's order: removals, changes of type, new columns, and then the rest. */
     void applyAlterations(List<Definition.Alteration> alterations, StatementContext context) {
+        // A table of release 0.2.0 or earlier has no such names yet.
+        nameNotNullConstraints();
         alterations.stream()
                 .sorted(Comparator.comparingInt(TableEditor::getPhase))
                 .forEachOrdered(alteration -> applyAlteration(alteration, context));
+        nameNotNullConstraints();
     }
 
     private static int getPhase(Definition.Alteration alteration) {
@@ -125,6 +131,7 @@ final class TableEditor {
     void addConstraint(Definition.Constraint constraint) {
         switch (constraint) {
             case Definition.Check check -> addCheck(check);
+            case Definition.NotNull notNull -> addNotNull(notNull);
             case Definition.Key key
             when key.primary() -> {
                 // The rows stay partitioned by their row id, so a primary key that comes later is UNIQUE with NOT NULL.
@@ -136,26 +143,31 @@ final class TableEditor {
                 }
                 List<Integer> columns = resolveKey(key.columnNames());
                 columns.forEach(position -> setNotNull(position, true));
-                addUniqueIndex(chooseIndexName(key.name(), List.of(), PRIMARY_KEY_SUFFIX), columns, true, false);
+                addKey(chooseIndexName(key.name(), List.of(), PRIMARY_KEY_SUFFIX), columns, true);
             }
             case Definition.Key key ->
-                addUniqueIndex(
-                        chooseIndexName(key.name(), key.columnNames(), "key"),
-                        resolveKey(key.columnNames()),
-                        false,
-                        false);
+                addKey(chooseIndexName(key.name(), key.columnNames(), "key"), resolveKey(key.columnNames()), false);
         }
     }
 
     void createIndex(Definition.CreateIndex create) {
         List<Integer> columns = resolveKey(Relations.removeDuplicates(create.columnNames()));
+        BitSet otherColumns = create.predicate() == null
+                ? new BitSet()
+                : Expressions.collectColumns(binder.bindCheck(create.predicate(), table));
+        create.includedNames().forEach(name -> otherColumns.set(RelationNames.getColumn(table, name)));
         if (create.name() == null || catalog.checkNewName(create.name(), create.ifNotExists())) {
-            String name = chooseIndexName(create.name(), create.columnNames(), "idx");
+            String name = chooseIndexName(
+                    create.name(), Relations.concat(create.columnNames(), create.includedNames()), "idx");
             if (create.unique()) {
-                addUniqueIndex(name, columns, false, true);
-            } else {
-                addIndex(name, columns);
+                addUniqueConstraint(name, columns, false, true);
             }
+            addIndex(
+                    name,
+                    columns,
+                    otherColumns.isEmpty()
+                            ? null
+                            : otherColumns.stream().boxed().toList());
         }
     }
 
@@ -178,6 +190,10 @@ final class TableEditor {
             throw new SqlException(
                     SqlState.INVALID_TABLE_DEFINITION,
                     "column \"" + specification.name() + "\" has pseudo-type " + type);
+        }
+        if (type.kind() == TypeKind.REGCLASS) {
+            // Its values would keep the names that their relations had when they were stored.
+            throw SqlException.createUnsupported("a column of type regclass");
         }
         ColumnDefinition column =
                 ColumnDefinition.of(specification.name(), type).withNotNull(specification.notNull());
@@ -204,6 +220,7 @@ final class TableEditor {
                     "column \"" + add.column().name() + "\" of relation \"" + table.name() + "\" already exists");
             return;
         }
+        checkNoViewHas(SchemaReferences::wholeRowTableIds, "adding a column to a table whose whole rows");
         ColumnDefinition column = defineColumn(add.column());
         Expression defaultValue = column.defaultValue();
         if (column.sequenceId() != null || (defaultValue != null && Expressions.isVolatile(defaultValue))) {
@@ -232,13 +249,12 @@ final class TableEditor {
         if (table.columns().stream().filter(column -> !column.hidden()).count() == 1) {
             throw SqlException.createUnsupported("dropping the last column of a table");
         }
+        checkNoViewHas(SchemaReferences::wholeRowTableIds, "dropping a column of a table whose whole rows");
         if (drop.cascade()) {
             new ObjectDropper(catalog, binder).dropViews(findReaders(position));
         }
         checkNoViewReads(position, SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
-        table.indexes().stream()
-                .filter(index -> index.columns().contains(position))
-                .forEach(index -> dropIndex(index.name()));
+        table.indexes().stream().filter(index -> index.dependsOn(position)).forEach(index -> dropIndex(index.name()));
         updateTable(table.withChecks(table.checks().stream()
                 .filter(check -> !Expressions.collectColumns(check.predicate()).get(position))
                 .toList()));
@@ -262,6 +278,18 @@ final class TableEditor {
                                     + table.columns().get(position).name() + "\"")
                     .withHint("Drop the view first.")
                     .toException();
+        }
+    }
+
+    private void checkNoViewHas(Function<SchemaReferences, Set<Integer>> getIds, String description) {
+        for (ViewDefinition view : catalog.findDependents(table.id())) {
+            if (view.schemaReferences() != null
+                    && getIds.apply(view.schemaReferences()).contains(table.id())) {
+                throw SqlException.createUnsupported(description + " view \"" + view.name() + "\" reads")
+                        .getError()
+                        .withHint("Drop the view first, and create it again afterwards.")
+                        .toException();
+            }
         }
     }
 
@@ -372,6 +400,37 @@ final class TableEditor {
         replaceColumn(position, _ -> column.withNotNull(false));
     }
 
+    private void addNotNull(Definition.NotNull constraint) {
+        int position = RelationNames.getColumn(table, constraint.columnName());
+        setNotNull(position, true);
+        String oldName = table.columns().get(position).notNullName();
+        if (constraint.name() instanceof String name && !name.equals(oldName)) {
+            if (oldName != null) {
+                throw new SqlException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "column \"" + constraint.columnName() + "\" already has the not-null constraint \"" + oldName
+                                + "\"");
+            }
+            replaceColumn(position, column -> column.withNotNullName(checkConstraintName(name)));
+        }
+    }
+
+    /** Stores the generated names of the NOT NULL constraints, which must not follow a later RENAME. */
+    void nameNotNullConstraints() {
+        for (int position : RelationNames.getColumns(table, List.of())) {
+            ColumnDefinition column = table.columns().get(position);
+            if (column.notNull() && column.notNullName() == null) {
+                String name = CatalogEditor.generateName(
+                        table.name(), List.of(column.name()), "not_null", this::hasConstraint);
+                replaceColumn(position, _ -> column.withNotNullName(name));
+            }
+        }
+    }
+
+    private int findNotNullColumn(String constraintName) {
+        return Iterables.indexOf(table.columns(), column -> constraintName.equals(column.notNullName()));
+    }
+
     private void requireNotNull(int position) {
         ColumnDefinition column = table.columns().get(position);
         replaceColumn(position, ColumnDefinition::withAddedNotNull);
@@ -388,6 +447,7 @@ final class TableEditor {
     private void applyRename(Definition.Rename rename) {
         if (rename.columnName() == null) {
             catalog.checkNewName(rename.newName(), false);
+            checkNoViewHas(SchemaReferences::regclassIds, "renaming a table whose name");
             updateTable(table.withIdentity(rename.newName(), table.kind()));
             return;
         }
@@ -397,6 +457,7 @@ final class TableEditor {
                     SqlState.DUPLICATE_COLUMN,
                     "column \"" + rename.newName() + "\" of relation \"" + table.name() + "\" already exists");
         }
+        checkNoViewHas(SchemaReferences::wholeRowTableIds, "renaming a column of a table whose whole rows");
         replaceColumn(position, column -> column.withName(rename.newName()));
     }
 
@@ -422,17 +483,14 @@ final class TableEditor {
     }
 
     private void dropConstraint(String name, boolean ifExists) {
-        if (!hasConstraint(name) && name.endsWith("_not_null")) {
-            throw SqlException.createUnsupported("dropping a NOT NULL constraint by its name")
-                    .getError()
-                    .withHint("Use ALTER COLUMN ... DROP NOT NULL.")
-                    .toException();
-        }
+
         if (!hasConstraint(name)) {
             catalog.reportConflict(
                     ifExists,
                     SqlState.UNDEFINED_OBJECT,
                     "constraint \"" + name + "\" of relation \"" + table.name() + "\" does not exist");
+        } else if (findNotNullColumn(name) >= 0) {
+            setNotNull(findNotNullColumn(name), false);
         } else if (isPrimaryKeyName(name)) {
             throw SqlException.createUnsupported("dropping the primary key by which a table is stored");
         } else if (table.checks().stream().anyMatch(check -> check.name().equals(name))) {
@@ -444,13 +502,19 @@ final class TableEditor {
         }
     }
 
-    private void addIndex(String name, List<Integer> columns) {
+    private void addKey(String name, List<Integer> columns, boolean primary) {
+        addUniqueConstraint(name, columns, primary, false);
+        addIndex(name, columns, null);
+    }
+
+    private void addIndex(String name, List<Integer> columns, @Nullable List<Integer> otherColumns) {
         updateTable(table.withIndexes(Relations.concat(
-                table.indexes(), List.of(new TableDefinition.Index(catalog.allocateId(), name, columns)))));
+                table.indexes(),
+                List.of(new TableDefinition.Index(catalog.allocateId(), name, columns, otherColumns)))));
     }
 
     /** Uses the pending key table for these columns if an earlier step has added one. */
-    private void addUniqueIndex(String name, List<Integer> columns, boolean primary, boolean indexOnly) {
+    private void addUniqueConstraint(String name, List<Integer> columns, boolean primary, boolean indexOnly) {
         String keyTableName = KEY_TABLE_PREFIX + table.id() + "_" + (indexOnly ? name : checkConstraintName(name));
         List<ColumnDefinition> keyColumns = columns.stream()
                 .map(table.columns()::get)
@@ -467,7 +531,6 @@ final class TableEditor {
                         name));
         TableDefinition.UniqueConstraint constraint =
                 new TableDefinition.UniqueConstraint(name, columns, keyTable.id(), primary, indexOnly);
-        addIndex(name, columns);
         updateTable(table.withUniqueConstraints(Relations.concat(table.uniqueConstraints(), List.of(constraint))));
         validation.addUniqueConstraint(constraint);
     }
@@ -495,6 +558,7 @@ final class TableEditor {
 
     private boolean hasConstraint(String name) {
         return isKeyConstraintName(name)
+                || findNotNullColumn(name) >= 0
                 || table.checks().stream().anyMatch(check -> check.name().equals(name));
     }
 

@@ -1,20 +1,20 @@
 package dev.tidemark.sql.ddl;
 
+import com.google.common.collect.Sets;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
-import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.function.ObjectIdentifiers;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.syntax.Definition;
 import java.util.List;
+import java.util.TreeSet;
 
 /** Creates views and their indexes. */
 final class ViewEditor {
@@ -34,12 +34,17 @@ final class ViewEditor {
         Binder binder = new Binder(context);
         BoundQuery query = binder.bindDefinitionQuery(create.query(), create.columnNames());
         Plan plan = binder.planView(query, create.materialized());
-        Plans.visitExpressions(plan, expression -> {
-            if (Expressions.containsNode(expression, ObjectIdentifiers::isRelationLookUp)) {
-                // It would not know the relations that are created, renamed or dropped later.
-                throw SqlException.createUnsupported("a view that casts a column to regclass");
-            }
-        });
+        SchemaReferences references = context.getSchemaTracker().getReferences();
+        if (context.getSchemaTracker().looksUpNames()) {
+            // It would not know the relations that are created, renamed or dropped later.
+            throw SqlException.createUnsupported("a view that casts anything but a literal to regclass");
+        }
+
+        if (!Sets.union(editor.getTables().keySet(), editor.getViews().keySet())
+                .containsAll(references.regclassIds())) {
+            throw SqlException.createUnsupported(
+                    "a view with a regclass literal that names neither a table nor a view");
+        }
         ViewDefinition view = new ViewDefinition(
                 id,
                 create.name().name(),
@@ -47,12 +52,12 @@ final class ViewEditor {
                 query.names(),
                 create.queryText(),
                 plan,
-                context.getDependencyIds(),
+                new TreeSet<>(Sets.union(context.getDependencyIds(), references.regclassIds())),
                 create.resultTable());
         if (replaced != null) {
             checkReplacement(editor, replaced, view);
         }
-        editor.getViews().put(id, view.withNamedColumns(context.getNamedColumns()));
+        editor.getViews().put(id, view.withReferences(context.getNamedColumns(), references));
     }
 
     private static void checkReplacement(CatalogEditor editor, ViewDefinition replaced, ViewDefinition view) {
@@ -74,13 +79,14 @@ final class ViewEditor {
     }
 
     static void createIndex(CatalogEditor editor, ViewDefinition view, Definition.CreateIndex create) {
-        for (String columnName : create.columnNames()) {
+        List<String> columnNames = Relations.concat(create.columnNames(), create.includedNames());
+        for (String columnName : columnNames) {
             if (!view.columnNames().contains(columnName)) {
                 throw new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" does not exist");
             }
         }
         if (create.name() == null || editor.checkNewName(create.name(), create.ifNotExists())) {
-            String name = editor.chooseIndexName(create.name(), view.name(), create.columnNames(), "idx");
+            String name = editor.chooseIndexName(create.name(), view.name(), columnNames, "idx");
             TableDefinition.Index index = new TableDefinition.Index(
                     editor.allocateId(),
                     name,

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.expression;
 
+import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.core.codec.KeyCodec;
@@ -34,7 +35,7 @@ final class ComparisonCompiler {
             if (leftValue == null || rightValue == null) {
                 return null;
             }
-            return operator == ComparisonOperator.EQUAL && leftValue instanceof String
+            return operator == ComparisonOperator.EQUAL && leftValue instanceof String && rightValue instanceof String
                     ? leftValue.equals(rightValue)
                     : test.test(Values.compare(leftValue, rightValue));
         };
@@ -99,7 +100,11 @@ final class ComparisonCompiler {
 
     /** Returns an object whose {@code equals} is SQL equality. */
     private static Object toHashKey(Object value) {
-        return value instanceof Long || value instanceof String ? value : KeyCodec.encode(value);
+        return switch (value) {
+            case Long _, String _ -> value;
+            case PaddedText padded -> padded.text();
+            default -> KeyCodec.encode(value);
+        };
     }
 
     private static IntPredicate createOrderTest(ComparisonOperator operator) {

@@ -2,6 +2,7 @@ package dev.tidemark.sql.expression;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Jsonb;
+import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.core.WorkBudget;
@@ -105,6 +106,7 @@ final class EvaluationCosts {
     private static long estimateBytes(@Nullable Object value) {
         return switch (value) {
             case String text -> text.length();
+            case PaddedText padded -> padded.text().length() + (long) padded.spaceCount();
             case Bytes bytes -> bytes.getLength();
             case Jsonb json -> json.getText().length();
             case BigDecimal number -> Math.max(number.precision(), Math.abs((long) number.scale()));

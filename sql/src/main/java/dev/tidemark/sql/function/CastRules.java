@@ -43,6 +43,11 @@ final class CastRules {
     interface Converter {
         @Nullable
         Object convertValue(Object value, ZoneId zone);
+
+        default Converter andThen(Converter next) {
+            return (value, zone) ->
+                    convertValue(value, zone) instanceof Object converted ? next.convertValue(converted, zone) : null;
+        }
     }
 
     /** {@code context} is the most restrictive one that allows the conversion. */
@@ -188,9 +193,14 @@ final class CastRules {
                         source == TypeKind.NAME && target != TypeKind.TEXT ? ASSIGNMENT : IMPLICIT,
                         keepsValue ? IDENTITY : createParser(target));
             }
-            addRule(TypeKind.CHAR, target, target == TypeKind.TEXT ? IMPLICIT : ASSIGNMENT, IDENTITY);
+            Converter fromText = target == TypeKind.BPCHAR ? createParser(target) : IDENTITY;
+            addRule(TypeKind.CHAR, target, target == TypeKind.TEXT ? IMPLICIT : ASSIGNMENT, fromText);
             addRule(target, TypeKind.CHAR, ASSIGNMENT, createParser(TypeKind.CHAR));
-            addRule(TypeKind.BOOLEAN, target, ASSIGNMENT, (value, _) -> value.toString());
+            addRule(
+                    TypeKind.BOOLEAN,
+                    target,
+                    ASSIGNMENT,
+                    (value, zone) -> fromText.convertValue(value.toString(), zone));
         }
     }
 

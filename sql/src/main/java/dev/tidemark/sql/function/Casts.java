@@ -1,6 +1,7 @@
 package dev.tidemark.sql.function;
 
 import com.google.common.base.Ascii;
+import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
@@ -10,6 +11,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.function.CastRules.Converter;
 import dev.tidemark.sql.function.CastRules.Rule;
+import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TimeZones;
 import dev.tidemark.sql.value.TypeModifiers;
 import dev.tidemark.sql.value.ValueFormats;
@@ -32,12 +34,20 @@ public final class Casts {
     /** Refuses strings that are too long. */
     private static final String ASSIGNMENT_CAST = "assignment_cast";
 
+    /** Yields a {@link PaddedText}. The other casts drop trailing spaces, also in stored plans whose target has no length. */
+    private static final String PADDING_CAST = "padding_cast";
+
+    private static final Converter STRIP_PADDING =
+            (value, _) -> value instanceof PaddedText padded ? padded.text() : value;
+
     private static final Map<String, Integer> RELATIVE_DAYS = Map.of("yesterday", -1, "today", 0, "tomorrow", 1);
 
     private Casts() {}
 
     public static boolean isCast(Expression.Call call) {
-        return call.function().equals(EXPLICIT_CAST) || call.function().equals(ASSIGNMENT_CAST);
+        return call.function().equals(EXPLICIT_CAST)
+                || call.function().equals(ASSIGNMENT_CAST)
+                || call.function().equals(PADDING_CAST);
     }
 
     /** Returns whether {@code call} is a cast that resolution or an assignment inserted. */
@@ -68,6 +78,11 @@ public final class Casts {
         return rule != null && rule.context().compareTo(context) <= 0;
     }
 
+    /** Returns whether the values or elements of {@code type} are {@link PaddedText}s. */
+    static boolean hasOwnPadding(SqlType type) {
+        return type.kind() == TypeKind.BPCHAR && type.precision() < 0;
+    }
+
     /** Returns the element type of an array or an {@code int2vector}. */
     static SqlType getElementType(SqlType arrayType) {
         return arrayType.isArray() ? arrayType.toElementType() : SqlType.INT2;
@@ -89,6 +104,8 @@ public final class Casts {
                     value instanceof Expression.Constant ? value : Intrinsics.createLiteral(value), target, context);
         }
         if (target.precision() < 0
+                && !hasOwnPadding(source)
+                && !hasOwnPadding(target)
                 && Objects.requireNonNull(findRule(source, target)).converter() == CastRules.IDENTITY) {
             return Intrinsics.createRelabeling(operand, target);
         }
@@ -101,8 +118,9 @@ public final class Casts {
 
     private static Expression createCall(Expression operand, SqlType target, CastContext context) {
         boolean needsZone = (operand.type().kind() == TypeKind.TIMESTAMPTZ) != (target.kind() == TypeKind.TIMESTAMPTZ);
+        String function = context == CastContext.EXPLICIT ? EXPLICIT_CAST : ASSIGNMENT_CAST;
         return new Expression.Call(
-                context == CastContext.EXPLICIT ? EXPLICIT_CAST : ASSIGNMENT_CAST,
+                hasOwnPadding(target) ? PADDING_CAST : function,
                 needsZone ? List.of(operand, Intrinsics.TIME_ZONE) : List.of(operand),
                 target);
     }
@@ -135,13 +153,12 @@ public final class Casts {
 
     static Evaluator compileCast(Expression.Call call, Evaluator[] arguments) {
         SqlType target = call.type();
-        Converter converter = Objects.requireNonNull(
-                        findRule(call.arguments().getFirst().type(), target))
-                .converter();
+        Converter converter = createConverter(
+                call.arguments().getFirst().type(), target, call.function().equals(PADDING_CAST));
         SqlType elementType = target.toElementType();
         boolean truncates = call.function().equals(EXPLICIT_CAST);
-        Converter scalarLimiter = (value, _) -> TypeModifiers.applyModifiers(value, elementType, truncates);
-        Converter limiter = target.isArray() ? mapElements(scalarLimiter) : scalarLimiter;
+        Converter limiter =
+                adaptToType((value, _) -> TypeModifiers.applyModifiers(value, elementType, truncates), target);
         return (row, context) -> {
             Object value = arguments[0].evaluate(row, context);
             if (value == null) {
@@ -153,6 +170,25 @@ public final class Casts {
             Object converted = converter.convertValue(value, zone);
             return converted == null || target.precision() < 0 ? converted : limiter.convertValue(converted, zone);
         };
+    }
+
+    private static Converter createConverter(SqlType source, SqlType target, boolean keepsPadding) {
+        if (keepsPadding && source.kind() == TypeKind.BPCHAR && source.isArray() == target.isArray()) {
+            SqlType elementType = source.toElementType();
+            return adaptToType(
+                    (value, zone) -> Texts.splitPadding(ValueFormats.formatText(value, elementType, zone)), source);
+        }
+        Converter converter = Objects.requireNonNull(findRule(source, target)).converter();
+        if (hasOwnPadding(source) && (!source.isArray() || target.isArray())) {
+            converter = adaptToType(STRIP_PADDING, source).andThen(converter);
+        }
+        return hasOwnPadding(target) && !keepsPadding
+                ? converter.andThen(adaptToType(STRIP_PADDING, target))
+                : converter;
+    }
+
+    private static Converter adaptToType(Converter scalarConverter, SqlType type) {
+        return type.isArray() ? mapElements(scalarConverter) : scalarConverter;
     }
 
     private static @Nullable Rule findRule(SqlType source, SqlType target) {

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.function;
 
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -8,11 +9,12 @@ import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.OverloadResolver.Candidate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -22,15 +24,15 @@ import java.util.stream.Collectors;
  */
 public final class Functions {
     /** Resolves expressions that have no untyped parameters and name no relations. */
-    public static final Functions BUILT_IN = new Functions(() -> Catalog.INITIAL, (_, _) -> {});
+    public static final Functions BUILT_IN = new Functions(_ -> Catalog.INITIAL, (_, _) -> {});
 
-    private final Supplier<Catalog> catalog;
+    private final RelationResolver relations;
     private final ParameterTyper parameterTyper;
     private final OperatorResolver operators = new OperatorResolver(this);
 
-    /** {@code catalog} is called only if a result depends on it. */
-    public Functions(Supplier<Catalog> catalog, ParameterTyper parameterTyper) {
-        this.catalog = catalog;
+    /** {@code relations} is called only if a result depends on the catalog. */
+    public Functions(RelationResolver relations, ParameterTyper parameterTyper) {
+        this.relations = relations;
         this.parameterTyper = parameterTyper;
     }
 
@@ -43,7 +45,7 @@ public final class Functions {
     }
 
     public Expression resolveFunction(String name, List<Expression> arguments) {
-        Expression special = SpecialForms.resolveCall(this, catalog, name, arguments);
+        Expression special = SpecialForms.resolveCall(this, () -> relations.getCatalog(false), name, arguments);
         return special != null
                 ? special
                 : createCall(resolveOverload(FunctionRegistry.getSignatures(name), name, arguments));
@@ -121,11 +123,21 @@ public final class Functions {
         }
         if (ObjectIdentifiers.isIdentifierType(type) && !source.equals(type)) {
             boolean isOid = TypeCategory.getCategory(source) == TypeCategory.NUMBER;
-            return ObjectIdentifiers.createLookUp(
+            boolean isLiteral = type.kind() == TypeKind.REGCLASS
+                    && operand instanceof Expression.Constant
+                    && source.equals(SqlType.UNKNOWN);
+            Expression lookUp = ObjectIdentifiers.createLookUp(
                     castExpression(operand, isOid ? SqlType.of(TypeKind.OID) : SqlType.TEXT, CastContext.EXPLICIT),
                     type.kind(),
-                    catalog,
+                    () -> relations.getCatalog(isLiteral),
                     true);
+            // An unknown name fails here, as an invalid literal of any other type does.
+            if (isLiteral
+                    && ExpressionCompiler.compile(lookUp).evaluate(Row.EMPTY, StatementContext.EMPTY)
+                            instanceof Row object) {
+                relations.noteLiteral(object.getLong(0));
+            }
+            return lookUp;
         }
         if (operand instanceof Expression.Parameter parameter
                 && source.equals(SqlType.UNKNOWN)
@@ -204,6 +216,13 @@ public final class Functions {
                 : castExpression(operand, type, CastContext.IMPLICIT);
     }
 
+    /** As {@link #coerceOperand}, for an operand that can become part of a result: a {@code char(n)} keeps its padding in a type without a length. */
+    Expression coerceResult(Expression operand, SqlType type) {
+        return Casts.hasOwnPadding(type)
+                ? castExpression(operand, type, CastContext.IMPLICIT)
+                : coerceOperand(operand, type);
+    }
+
     private ResolvedCall resolveOverload(List<Signature> signatures, String name, List<Expression> arguments) {
         List<SqlType> types = getPlainTypes(arguments);
         List<Candidate> candidates = OverloadResolver.selectOverloads(signatures, types);
@@ -224,8 +243,13 @@ public final class Functions {
     ResolvedCall bindArguments(Candidate candidate, List<Expression> arguments) {
         Signature signature = candidate.signature();
         List<Expression> bound = new ArrayList<>();
+        List<SqlType> resultTypes = candidate.getResultTypes().stream()
+                .map(type -> retainLength(type, arguments))
+                .toList();
+        boolean losesLength = resultTypes.stream().anyMatch(Casts::hasOwnPadding);
         for (Expression argument : arguments) {
-            bound.add(coerceOperand(argument, candidate.getParameterType(bound.size(), argument.type())));
+            SqlType type = candidate.getParameterType(bound.size(), argument.type());
+            bound.add(losesLength ? coerceResult(argument, type) : coerceOperand(argument, type));
         }
         bound.addAll(signature.hiddenArguments());
         boolean isGeneric =
@@ -236,12 +260,6 @@ public final class Functions {
             // The zone only affects how a timestamptz prints. Without it, views and constraints can contain the call.
             bound.set(bound.size() - 1, new Expression.Constant("UTC", SqlType.TEXT));
         }
-        return new ResolvedCall(
-                signature.identifier(),
-                List.copyOf(bound),
-                candidate.getResultTypes().stream()
-                        .map(type -> retainLength(type, arguments))
-                        .toList(),
-                signature.resultNames());
+        return new ResolvedCall(signature.identifier(), List.copyOf(bound), resultTypes, signature.resultNames());
     }
 }

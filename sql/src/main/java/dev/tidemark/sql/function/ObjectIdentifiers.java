@@ -42,13 +42,6 @@ public final class ObjectIdentifiers {
         registry.defineCompiler(LOOK_UP + ":oid", (call, arguments) -> compileLookUp(call, arguments[0]));
     }
 
-    /** Returns whether {@code node} carries the names of the relations of one catalog version. */
-    public static boolean isRelationLookUp(Expression node) {
-        return node instanceof Expression.Call call
-                && call.function().equals(LOOK_UP)
-                && call.type().kind() == TypeKind.REGCLASS;
-    }
-
     static boolean isIdentifierType(SqlType type) {
         return !type.isArray() && KINDS.contains(type.kind());
     }

@@ -34,11 +34,13 @@ final class SpecialForms {
         Expression first = arguments.getFirst();
         return switch (name) {
             case "greatest", "least" -> {
-                SqlType type = Functions.findCommonType(
-                        Ascii.toUpperCase(name),
-                        arguments.stream().map(Expression::type).toList());
+                SqlType type = Functions.retainLength(
+                        Functions.findCommonType(
+                                Ascii.toUpperCase(name),
+                                arguments.stream().map(Expression::type).toList()),
+                        arguments);
                 List<Expression> operands = arguments.stream()
-                        .map(argument -> functions.coerceOperand(argument, type))
+                        .map(argument -> functions.coerceResult(argument, type))
                         .toList();
                 yield new Expression.Call(
                         "$" + name + "(record)", List.of(new Expression.Tuple(operands, SqlType.RECORD)), type);

@@ -6,6 +6,7 @@ import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
+import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.value.Texts;
@@ -239,9 +240,13 @@ final class StringFunctions {
 
     /** Quotes the cast to text, which spells out a boolean and does not pad a {@code char(n)}. */
     private static String quoteArgument(Arguments arguments) {
-        Object value = arguments.getNullable(0);
         return quoteNullable(
-                value instanceof Boolean || value instanceof String ? value.toString() : arguments.formatText(0));
+                switch (arguments.getNullable(0)) {
+                    case Boolean flag -> flag.toString();
+                    case String text -> text;
+                    case PaddedText padded -> padded.text();
+                    case null, default -> arguments.formatText(0);
+                });
     }
 
     private static String quoteNullable(@Nullable String text) {

@@ -16,7 +16,7 @@ public final class EqualValues {
     /** Returns whether {@code type} has such values. */
     public static boolean canDiffer(SqlType type) {
         return switch (type.kind()) {
-            case NUMERIC -> type.precision() < 0;
+            case NUMERIC, BPCHAR -> type.precision() < 0;
             case FLOAT4, FLOAT8, INTERVAL, JSONB, RECORD -> true;
             default -> false;
         };

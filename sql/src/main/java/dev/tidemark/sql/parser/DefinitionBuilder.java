@@ -3,7 +3,6 @@ package dev.tidemark.sql.parser;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
-import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.parser.SqlParser.AddColumnContext;
 import dev.tidemark.sql.parser.SqlParser.AddConstraintContext;
@@ -154,7 +153,7 @@ final class DefinitionBuilder {
                 Tokens.getQualifiedName(context.qualifiedName()), context.ifNotExists() != null, columns, constraints);
     }
 
-    /** Adds the column's key and check constraints to {@code constraints}. */
+    /** Adds the column's key, check and named NOT NULL constraints to {@code constraints}. */
     private Definition.ColumnSpecification buildColumn(
             ColumnDefinitionContext context, List<Definition.Constraint> constraints) {
         String name = Tokens.getName(context.identifier());
@@ -169,6 +168,9 @@ final class DefinitionBuilder {
             String constraintName = Tokens.findName(constraint.identifier());
             if (constraint.NULL() != null) {
                 notNullDeclarations.add(constraint.NOT() != null);
+                if (constraint.NOT() != null && constraintName != null) {
+                    constraints.add(new Definition.NotNull(constraintName, name));
+                }
             } else if (constraint.CHECK() != null) {
                 constraints.add(
                         new Definition.Check(constraintName, expressions.buildExpression(constraint.expression())));
@@ -191,10 +193,7 @@ final class DefinitionBuilder {
                     SqlState.SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
         }
         SqlType type = serialType != null ? serialType : TypeBuilder.buildType(context.typeName());
-        if (type.kind() == TypeKind.BPCHAR && type.precision() < 0) {
-            // Its values would lose their trailing spaces.
-            throw SqlException.createUnsupported("a column of type bpchar without a length");
-        }
+
         return new Definition.ColumnSpecification(
                 name, type, notNullDeclarations.contains(true), defaultValue, identity);
     }
@@ -214,7 +213,10 @@ final class DefinitionBuilder {
     }
 
     private Definition.Constraint buildConstraint(TableConstraintContext context) {
-        String name = Tokens.findName(context.identifier());
+        String name = Tokens.findName(context.name);
+        if (context.column != null) {
+            return new Definition.NotNull(name, Tokens.getName(context.column));
+        }
         return context.CHECK() != null
                 ? new Definition.Check(name, expressions.buildExpression(context.expression()))
                 : new Definition.Key(name, context.PRIMARY() != null, Tokens.getNames(context.nameList()));
@@ -237,7 +239,7 @@ final class DefinitionBuilder {
                 Tokens.getSourceText(create.query().getStart(), create.query().getStop()));
     }
 
-    /** Directions, operator classes, INCLUDE, storage parameters and the predicate of an index that is not unique are dropped, because they affect no result. */
+    /** Directions, operator classes and storage parameters are dropped, because they affect no result. */
     private Definition buildCreateIndex(CreateIndexContext context) {
         if (context.UNIQUE() != null && context.where() != null) {
             throw SqlException.createUnsupported("a unique partial index");
@@ -262,7 +264,11 @@ final class DefinitionBuilder {
                 Tokens.getQualifiedName(context.qualifiedName()),
                 context.UNIQUE() != null,
                 context.ifNotExists() != null,
-                columnNames);
+                columnNames,
+                Tokens.getNames(context.nameList()),
+                context.where() == null
+                        ? null
+                        : expressions.buildExpression(context.where().expression()));
     }
 
     private Definition.Alteration buildAlteration(AlterationContext context) {

@@ -119,7 +119,7 @@ TABLESPACE VALID VALIDATE""".split(" "));
                     "^ALTER TABLE.*\\n.*\\b((RENAME|ALTER) @?CONSTRAINT|SET @?(UNLOGGED|WITHOUT))\\b",
                     "this form of ALTER TABLE"),
             new Feature(
-                    "^(ALTER|CREATE).*\\n.*(@NOT NULL \\w|@USING \\w|@WITHOUT|@ON COMMIT|@AS\\b|AS @EXECUTE|\\( @\\)|START @\\+|@RESTART|\\w @\\. \\w+ =|DEFAULT \\S+ @([<>=]|IS\\b))",
+                    "^(ALTER|CREATE).*\\n.*(@USING \\w|@WITHOUT|@ON COMMIT|@AS\\b|AS @EXECUTE|\\( @\\)|START @\\+|@RESTART|\\w @\\. \\w+ =|DEFAULT \\S+ @([<>=]|IS\\b))",
                     "this clause of a definition"),
             new Feature(
                     "^(ALTER|CREATE|DROP) (USER|ROLE).*\\n.*@(IN\\b|RENAME|ADMIN\\b|ROLE\\b|USER\\b|ALL\\b|, \\w)",

@@ -18,7 +18,13 @@ public sealed interface Definition extends StatementNode {
             implements Definition {}
 
     record CreateIndex(
-            @Nullable String name, QualifiedName table, boolean unique, boolean ifNotExists, List<String> columnNames)
+            @Nullable String name,
+            QualifiedName table,
+            boolean unique,
+            boolean ifNotExists,
+            List<String> columnNames,
+            List<String> includedNames,
+            @Nullable ExpressionNode predicate)
             implements Definition {}
 
     record CreateView(
@@ -100,6 +106,8 @@ public sealed interface Definition extends StatementNode {
     record Key(@Nullable String name, boolean primary, List<String> columnNames) implements Constraint {}
 
     record Check(@Nullable String name, ExpressionNode predicate) implements Constraint {}
+
+    record NotNull(@Nullable String name, String columnName) implements Constraint {}
 
     record AddColumn(ColumnSpecification column, List<Constraint> constraints, boolean ifNotExists)
             implements Alteration {}

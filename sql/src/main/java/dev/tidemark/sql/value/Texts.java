@@ -3,6 +3,7 @@ package dev.tidemark.sql.value;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import dev.tidemark.core.Limits;
+import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.util.Set;
@@ -43,6 +44,11 @@ public final class Texts {
 
     public static String stripTrailingSpaces(String text) {
         return CharMatcher.is(' ').trimTrailingFrom(text);
+    }
+
+    public static PaddedText splitPadding(String text) {
+        String stripped = stripTrailingSpaces(text);
+        return new PaddedText(stripped, text.length() - stripped.length());
     }
 
     /** Refuses a computed value of {@code length} characters or elements that is too large to send, and announces it to the {@link ValueMeter}. */

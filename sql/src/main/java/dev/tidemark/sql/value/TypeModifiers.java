@@ -1,6 +1,7 @@
 package dev.tidemark.sql.value;
 
 import dev.tidemark.core.Interval;
+import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -23,6 +24,7 @@ public final class TypeModifiers {
         }
         return switch (value) {
             case String text -> text.length() <= precision ? text : limitLength(text, type, truncates);
+            case PaddedText padded -> applyModifiers(padded.text(), type, truncates);
             case BigDecimal number -> Numerics.applyModifiers(number, type);
             case Interval interval ->
                 Intervals.createInterval(

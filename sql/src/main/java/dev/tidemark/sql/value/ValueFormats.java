@@ -82,7 +82,7 @@ public final class ValueFormats {
             case FLOAT4, FLOAT8 -> Double.valueOf(Floats.parseText(text, kind));
             case NUMERIC -> Numerics.parseText(text);
             case TEXT, VARCHAR, UNKNOWN, VOID -> text;
-            case BPCHAR -> Texts.stripTrailingSpaces(text);
+            case BPCHAR -> Texts.splitPadding(text);
             case NAME -> Texts.truncateUtf8(text, MAX_NAME_LENGTH);
             case CHAR -> Texts.sliceCharacters(text, 0, 1);
             case UUID -> parseUuid(text);
@@ -123,7 +123,10 @@ public final class ValueFormats {
             case INT2, INT4, INT8, OID, TEXT, VARCHAR, UNKNOWN, VOID, NAME, CHAR, UUID, JSON, JSONB -> value.toString();
             case FLOAT4, FLOAT8 -> Floats.formatText((Double) value, type.kind());
             case NUMERIC -> ((BigDecimal) value).toPlainString();
-            case BPCHAR -> value + " ".repeat(Math.max(0, type.precision() - Texts.countCharacters((String) value)));
+            case BPCHAR ->
+                value instanceof String text
+                        ? text + " ".repeat(Math.max(0, type.precision() - Texts.countCharacters(text)))
+                        : value.toString();
             case DATE -> DateTimeFormats.formatDate((Long) value);
             case TIME -> DateTimeFormats.formatTime((Long) value);
             case TIMESTAMP -> DateTimeFormats.formatTimestamp((Long) value, null, false);

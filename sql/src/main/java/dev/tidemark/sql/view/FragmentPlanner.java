@@ -8,6 +8,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
@@ -147,6 +148,9 @@ final class FragmentPlanner {
             tuple.elements().forEach(element -> addDiscriminators(element, columns));
         } else if (key instanceof Expression.Case choice && key.type().kind() == TypeKind.RECORD) {
             choice.results().forEach(result -> addDiscriminators(result, columns));
+        } else if (key.type().equals(SqlType.of(TypeKind.BPCHAR))) {
+            // A cast to text would drop the trailing spaces.
+            columns.add(Intrinsics.createRepresentation(key));
         } else if (key.type().kind() != TypeKind.RECORD && EqualValues.canDiffer(key.type())) {
             Expression text = Functions.BUILT_IN.castExpression(key, SqlType.TEXT, CastContext.EXPLICIT);
             columns.add(Expressions.bindContext(text, StatementContext.EMPTY));

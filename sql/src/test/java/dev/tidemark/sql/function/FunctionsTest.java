@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FunctionsTest {
     private final Map<Integer, SqlType> parameterTypes = new HashMap<>();
-    private final Functions functions = new Functions(() -> Catalog.INITIAL, parameterTypes::put);
+    private final Functions functions = new Functions(_ -> Catalog.INITIAL, parameterTypes::put);
 
     @ParameterizedTest
     @CsvSource({

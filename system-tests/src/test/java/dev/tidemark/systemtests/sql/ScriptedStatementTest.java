@@ -22,6 +22,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "index-paths.sql, false",
         "migrations.sql, false",
         "windows.sql, false",
+        "padding.sql, false",
+        "padding.sql, true",
         "expressions.sql, false",
         "subquery-errors.sql, false",
         "evaluation.sql, false"
@@ -50,7 +52,11 @@ class ScriptedStatementTest extends ThreeNodeFixture {
     void validStatementsOutsideTheSubsetAreRefusedAsUnsupported() throws IOException, SQLException {
         SoftAssertions softly = new SoftAssertions();
         try (DatabasePair databases = new DatabasePair(cluster, true)) {
-            String setup = "CREATE TABLE t (id int PRIMARY KEY, a int, s text, j jsonb, r int[], d date, ts timestamp)";
+            String[] setup = {
+                "CREATE TABLE t (id int PRIMARY KEY, a int, s text, j jsonb, r int[], d date, ts timestamp)",
+                "CREATE TABLE read_whole (id int, a int)",
+                "CREATE VIEW whole_rows AS SELECT to_jsonb(r), 'read_whole'::regclass::text FROM read_whole r"
+            };
             Queries.executeAll(databases.getTidemark(), setup);
             Queries.executeAll(databases.getPostgres(), setup);
             databases.getPostgres().setAutoCommit(false);

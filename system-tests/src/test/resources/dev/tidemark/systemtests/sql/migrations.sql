@@ -87,3 +87,39 @@ REFRESH MATERIALIZED VIEW missing
 ANALYZE seals, missing
 COMMENT ON TABLE seal_pairs IS 'a view'
 COMMENT ON COLUMN public.seals.batch IS 'dropped'
+CREATE TABLE docks (id int PRIMARY KEY, code int, note text, open bool, depot int CONSTRAINT has_depot NOT NULL, lane int NOT NULL, gate int, CONSTRAINT has_gate NOT NULL gate)
+CREATE UNIQUE INDEX ON docks (code) INCLUDE (note)
+CREATE INDEX open_docks ON docks (code) WHERE open
+CREATE INDEX ON docks (code) INCLUDE (missing)
+CREATE INDEX ON docks (code) WHERE missing
+SELECT indexname FROM pg_indexes WHERE tablename = 'docks'
+ALTER TABLE docks DROP COLUMN note, DROP COLUMN open
+SELECT indexname FROM pg_indexes WHERE tablename = 'docks'
+INSERT INTO docks VALUES (1, 1, 1, 1, 1), (2, 1, 1, 1, 1)
+ALTER TABLE docks RENAME lane TO track
+ALTER TABLE docks RENAME TO bays
+ALTER TABLE bays ADD CONSTRAINT has_depot CHECK (depot > 0)
+ALTER TABLE bays ADD CONSTRAINT other_name NOT NULL depot
+ALTER TABLE bays DROP CONSTRAINT bays_track_not_null
+ALTER TABLE bays DROP CONSTRAINT docks_id_not_null
+INSERT INTO bays VALUES (3, 1, 1, 1, NULL)
+ALTER TABLE bays DROP CONSTRAINT IF EXISTS has_depot, DROP CONSTRAINT docks_lane_not_null, DROP CONSTRAINT has_gate
+INSERT INTO bays (id, code) VALUES (3, 1)
+ALTER TABLE bays DROP CONSTRAINT has_depot
+ALTER TABLE bays ADD CONSTRAINT has_depot NOT NULL depot
+ALTER TABLE bays ADD NOT NULL code, ADD COLUMN size int CONSTRAINT has_size NOT NULL DEFAULT 1
+ALTER TABLE bays DROP CONSTRAINT bays_code_not_null, ALTER size DROP NOT NULL
+ALTER TABLE bays DROP CONSTRAINT has_size
+INSERT INTO bays (id, size) VALUES (4, NULL)
+CREATE VIEW bay_name AS SELECT 'bays'::regclass::text AS name
+CREATE VIEW no_name AS SELECT 'missing'::regclass
+DROP TABLE bays
+CREATE VIEW bay_rows AS SELECT to_jsonb(s) AS bay FROM (SELECT * FROM bays) s
+CREATE VIEW bay_count AS SELECT count(b) FROM bays b
+ALTER TABLE bays ADD COLUMN height int
+ALTER TABLE bays RENAME size TO width
+SELECT * FROM bay_rows, bay_count, bay_name
+DROP VIEW bay_rows
+ALTER TABLE bays DROP COLUMN width
+DROP TABLE bays CASCADE
+SELECT * FROM bay_name

@@ -199,3 +199,12 @@ SELECT json_strip_nulls('{}')
 SELECT json_array_elements_text('[]')
 SELECT jsonb_set_lax('{}', '{a}', NULL)
 CREATE VIEW relation_names AS SELECT oid::regclass::text FROM pg_class
+CREATE VIEW existing_name AS SELECT to_regclass('t')
+CREATE VIEW key_name AS SELECT 't_pkey'::regclass
+CREATE TABLE names (name regclass)
+CREATE TABLE names (name text DEFAULT 't'::regclass::text)
+ALTER TABLE t ADD CHECK (s <> 't'::regclass::text)
+ALTER TABLE read_whole ADD COLUMN b int
+ALTER TABLE read_whole DROP COLUMN a CASCADE
+ALTER TABLE read_whole RENAME a TO b
+ALTER TABLE read_whole RENAME TO renamed

@@ -1,0 +1,76 @@
+package dev.tidemark.sql.binder;
+
+import com.google.common.collect.Lists;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.SchemaReferences;
+import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.function.RelationResolver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Records which names and lists of columns of the catalog become constants of one statement's plan. */
+public final class SchemaTracker implements RelationResolver {
+    private final Catalog catalog;
+    private final Set<Integer> wholeRowTableIds = new TreeSet<>();
+    private final Set<Integer> regclassIds = new TreeSet<>();
+    /** The fields of each table in a FROM clause whose columns no enclosing subquery has fixed yet, with the table's id. */
+    private final List<Map.Entry<List<Scope.Field>, Integer>> openTables = new ArrayList<>();
+
+    private boolean readsNames;
+    private boolean looksUpNames;
+
+    SchemaTracker(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    @Override
+    public Catalog getCatalog(boolean isLiteral) {
+        readsNames = true;
+        looksUpNames |= !isLiteral;
+        return catalog;
+    }
+
+    @Override
+    public void noteLiteral(long oid) {
+        if (oid >= SystemTables.FIRST_USER_ID) {
+            regclassIds.add((int) oid);
+        }
+    }
+
+    /** Returns whether the statement has a cast to {@code regclass}. */
+    boolean readsNames() {
+        return readsNames;
+    }
+
+    /** Returns whether the statement has a cast to {@code regclass} of anything but a literal. */
+    public boolean looksUpNames() {
+        return looksUpNames;
+    }
+
+    public SchemaReferences getReferences() {
+        return new SchemaReferences(wholeRowTableIds, regclassIds);
+    }
+
+    void noteTable(int tableId, List<Scope.Field> fields) {
+        openTables.add(Map.entry(fields, tableId));
+    }
+
+    /** Records that {@code fields} are the result of a subquery, whose whole row has the same columns for good. */
+    void noteSubquery(List<Scope.Field> fields) {
+        openTables.removeIf(table -> hasSameColumns(table.getKey(), fields));
+    }
+
+    void noteWholeRow(List<Scope.Field> fields) {
+        openTables.stream()
+                .filter(table -> hasSameColumns(table.getKey(), fields))
+                .forEach(table -> wholeRowTableIds.add(table.getValue()));
+    }
+
+    private static boolean hasSameColumns(List<Scope.Field> left, List<Scope.Field> right) {
+        return left.size() == right.size()
+                && Lists.transform(left, Scope.Field::column).equals(Lists.transform(right, Scope.Field::column));
+    }
+}

@@ -1,0 +1,13 @@
+package dev.tidemark.sql.function;
+
+import dev.tidemark.sql.catalog.Catalog;
+
+/** Supplies the catalog to casts to {@code regclass}, and learns how their results depend on it. */
+@FunctionalInterface
+public interface RelationResolver {
+    /** {@code isLiteral} is whether the cast names one relation for good, instead of looking a name or an OID up in each execution. */
+    Catalog getCatalog(boolean isLiteral);
+
+    /** Reports the OID to which a literal has resolved. */
+    default void noteLiteral(long oid) {}
+}
