@@ -24,8 +24,9 @@ public interface Environment {
     /** Returns a value that the sequence {@code sequenceId} has never returned before. */
     long allocateSequenceValue(int sequenceId);
 
-    /** Returns a value for {@code row}. An environment that evaluates its statement again gives a row the same value each time. */
-    default long allocateSequenceValue(int sequenceId, Row row) {
+    /** Returns a value for {@code row} above {@code lowerBound}, which is a value that it returned before or {@link Long#MIN_VALUE}. An
+     * environment that evaluates its statement again gives a row the same value each time, if that is above the bound. */
+    default long allocateSequenceValue(int sequenceId, Row row, long lowerBound) {
         return allocateSequenceValue(sequenceId);
     }
 

@@ -8,14 +8,14 @@ import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the rows of a query's source into its result. */
+/** Turns the rows of a statement's source into its result. */
 public final class ResultOrdering {
     private ResultOrdering() {}
 
     /** Sorts {@code rows} when the first batch is requested, spilling if they are many, and cuts them to the output width. */
-    public static UpdateCursor sortAndProject(UpdateCursor rows, StatementPlan.Query query, DataflowLimits limits) {
-        UpdateCursor sorted = query.order().isEmpty() ? rows : new ExternalSort(query.order(), limits).sort(rows);
-        int width = query.outputWidth();
+    public static UpdateCursor sortAndProject(UpdateCursor rows, StatementPlan plan, DataflowLimits limits) {
+        UpdateCursor sorted = plan.order().isEmpty() ? rows : new ExternalSort(plan.order(), limits).sort(rows);
+        int width = plan.outputWidth();
         return Cursors.create(() -> cutRows(sorted.next(), width), sorted::close);
     }
 

@@ -17,10 +17,12 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
@@ -30,10 +32,13 @@ import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.view.LinearPlan;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -366,6 +371,38 @@ class DataflowCostTest {
             assertThat(rows.values()).containsOnly(1L);
             assertThat(rows.keySet().stream().map(row -> row.get(1)).distinct()).hasSize(ROW_COUNT);
             assertThat(rows.keySet()).filteredOn(row -> row.getLong(0) == 99).hasSize(100);
+        }
+    }
+
+    @Test
+    void ordinalsOfASortAscendAtEveryTimestampAndAreRenumberedOnce() {
+        Plan rows = new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2)));
+        Plan plan =
+                new Plan.Ordinal(new Plan.TopK(rows, List.of(), List.of(new SortKey(0, true, true)), null, null), 1);
+        SplittableRandom random = new SplittableRandom(1);
+        try (Dataflow dataflow =
+                DataflowPlan.compile(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE)) {
+            Map<Row, Long> numbered = addUpdates(new HashMap<>(), dataflow.hydrate(0));
+            List<Update> changes = new ArrayList<>();
+            for (long timestamp = 1; timestamp <= 30; timestamp++) {
+                database.beginTransaction();
+                for (long id : List.of(random.nextLong(ROW_COUNT), ROW_COUNT + timestamp)) {
+                    database.upsertRow(UNINDEXED, Row.of(id, id, random.nextLong(-20, 200), id));
+                }
+                int startIndex = changes.size();
+                dataflow.advance(timestamp).drain(changes::add);
+                addUpdates(numbered, UpdateCursor.of(changes.subList(startIndex, changes.size())));
+
+                assertThat(numbered.values()).containsOnly(1L);
+                assertThat(numbered.keySet().stream().map(row -> row.get(1)).distinct())
+                        .hasSize(ROW_COUNT + (int) timestamp);
+                assertThat(numbered.keySet().stream()
+                                .sorted(Comparator.comparing(row -> -row.getLong(1)))
+                                .map(row -> row.getLong(0))
+                                .toList())
+                        .isSorted();
+            }
+            assertThat(changes).hasSizeLessThan(3 * ROW_COUNT);
         }
     }
 

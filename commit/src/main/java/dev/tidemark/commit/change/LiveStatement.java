@@ -254,7 +254,7 @@ public final class LiveStatement implements AutoCloseable {
         dataflow = started;
         hydrated = true;
         // The rows outlive the evaluation.
-        rows = new ResultRows(host.getDataflowLimits().memory().getRoot());
+        rows = new ResultRows(host.getDataflowLimits().memory().getRoot(), plan.getPlan());
         try (UpdateCursor cursor = started.hydrate(timestamp)) {
             // No later update can retract the error of a blind statement, so the rest of its input is not needed.
             for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
@@ -477,11 +477,12 @@ public final class LiveStatement implements AutoCloseable {
         }
 
         @Override
-        public long allocateSequenceValue(int sequenceId, Row row) {
+        public long allocateSequenceValue(int sequenceId, Row row, long lowerBound) {
             if (!readsTables() || updates == null) {
                 return allocateSequenceValue(sequenceId);
             }
-            DrawnValue drawn = earlierValues == null ? null : earlierValues.takeValue(sequenceId, row.hashCode());
+            DrawnValue drawn =
+                    earlierValues == null ? null : earlierValues.takeValue(sequenceId, row.hashCode(), lowerBound);
             if (drawn == null) {
                 drawn = new DrawnValue(sequenceId, row.hashCode(), allocateSequenceValue(sequenceId));
                 sequenceValues.add(drawn);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maintains the {@link ResultDigest} of a statement's rows under updates. Not thread-safe.
  *
- * <p>The rows of a query also hold the sort keys that it does not select. The client learns only their order, so in a small
+ * <p>The rows also hold the sort keys that it does not select. The client learns only their order, so in a small
  * result each row is hashed with its rank instead. In a larger one, a change to such a key counts as a change of the result.
  */
 final class ResultHasher {
@@ -31,8 +31,7 @@ final class ResultHasher {
     }
 
     static boolean hasHiddenSortKeys(StatementPlan plan) {
-        return plan instanceof StatementPlan.Query query
-                && query.source().types().size() > query.outputWidth();
+        return plan.order().stream().anyMatch(key -> key.column() >= plan.outputWidth());
     }
 
     void addRow(Row row, long diff) {
@@ -47,10 +46,10 @@ final class ResultHasher {
     }
 
     ResultDigest computeDigest(long rowCount) {
-        if (rankedRows == null || !(plan instanceof StatementPlan.Query query)) {
+        if (rankedRows == null) {
             return digest.withRowCount(rowCount);
         }
-        Comparator<Update> order = Comparator.comparing(Update::row, new RowOrder(query.order()));
+        Comparator<Update> order = Comparator.comparing(Update::row, new RowOrder(plan.order()));
         List<Update> rows = new ArrayList<>();
         rankedRows.forEach((row, diff) -> rows.add(new Update(row, diff)));
         rows.sort(order);
@@ -59,7 +58,7 @@ final class ResultHasher {
         for (int index = 0; index < rows.size(); index++) {
             Update update = rows.get(index);
             rank += index > 0 && order.compare(rows.get(index - 1), update) != 0 ? 1 : 0;
-            ranked = ranked.addRow(update.row().slice(0, query.outputWidth()).concat(Row.of(rank)), update.diff());
+            ranked = ranked.addRow(update.row().slice(0, plan.outputWidth()).concat(Row.of(rank)), update.diff());
         }
         return ranked;
     }

@@ -5,9 +5,14 @@ import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.ResultOrdering;
 import dev.tidemark.dataflow.sort.SpillQueue;
+import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +22,7 @@ public final class ResultRows implements AutoCloseable {
     private static final int MAX_MEMORY_BYTES = 8 << 20;
 
     private final MemoryContext memory;
+    private final StatementPlan.@Nullable Write orderedWrite;
     private final List<Update> memoryRows = new ArrayList<>(1);
     private final SizeBudget memoryBudget = new SizeBudget(MAX_MEMORY_ROW_COUNT, MAX_MEMORY_BYTES);
     private @Nullable Multiset<Row> retractions;
@@ -25,12 +31,17 @@ public final class ResultRows implements AutoCloseable {
 
     /** Creates rows that count in no memory context. */
     public ResultRows() {
-        this(MemoryContext.UNTRACKED);
+        this(MemoryContext.UNTRACKED, null);
     }
 
-    /** The rows count in {@code memory}. Adding them never waits or fails for lack of it, because corrections follow the commit. */
-    public ResultRows(MemoryContext memory) {
+    /**
+     * The rows count in {@code memory}. Adding them never waits or fails for lack of it, because corrections follow the commit. If
+     * {@code plan} is a write with sort keys, the rows are added with those and returned in their order without them.
+     */
+    ResultRows(MemoryContext memory, @Nullable StatementPlan plan) {
         this.memory = memory;
+        orderedWrite =
+                plan instanceof StatementPlan.Write write && !write.order().isEmpty() ? write : null;
     }
 
     /** Adds a row, or with a negative {@code diff} retracts one. */
@@ -68,11 +79,24 @@ public final class ResultRows implements AutoCloseable {
             memoryRows.clear();
             memoryRows.addAll(remaining);
         }
-        return List.copyOf(memoryRows);
+        if (orderedWrite == null) {
+            return List.copyOf(memoryRows);
+        }
+        return memoryRows.stream()
+                .sorted(Comparator.comparing(Update::row, new RowOrder(orderedWrite.order())))
+                .map(update -> new Update(update.row().slice(0, orderedWrite.outputWidth()), update.diff()))
+                .toList();
     }
 
     /** Returns the rows. The cursor takes over the temporary file. */
     public UpdateCursor openCursor() {
+        // The transaction may have committed, so this sort must not be refused. It spills early instead.
+        return orderedWrite == null
+                ? openUnsortedCursor()
+                : ResultOrdering.sortAndProject(openUnsortedCursor(), orderedWrite, DataflowLimits.DEFAULT);
+    }
+
+    private UpdateCursor openUnsortedCursor() {
         return new UpdateCursor() {
             private boolean memoryConsumed;
 

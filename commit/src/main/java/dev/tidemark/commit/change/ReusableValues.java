@@ -28,22 +28,25 @@ final class ReusableValues {
         }
     }
 
-    /** Returns the earlier value of the row, or else any unused one, which lets the sequencer fold a row that has changed. */
+    /**
+     * Returns the earlier value of the row, or else the least unused one, which lets the sequencer fold a row that has changed. Only values
+     * above {@code lowerBound} qualify, and it must not decrease between calls.
+     */
     @Nullable
-    DrawnValue takeValue(int sequenceId, int rowHash) {
-        DrawnValue own = takeUnused(new Key(sequenceId, rowHash));
-        return own != null ? own : takeUnused(new Key(sequenceId, null));
+    DrawnValue takeValue(int sequenceId, int rowHash, long lowerBound) {
+        DrawnValue own = takeUnused(new Key(sequenceId, rowHash), lowerBound);
+        return own != null ? own : takeUnused(new Key(sequenceId, null), lowerBound);
     }
 
     private void addCandidate(Key key, DrawnValue drawn) {
         candidates.computeIfAbsent(key, _ -> new ArrayDeque<>(1)).add(drawn);
     }
 
-    private @Nullable DrawnValue takeUnused(Key key) {
+    private @Nullable DrawnValue takeUnused(Key key, long lowerBound) {
         Queue<DrawnValue> values = candidates.get(key);
         while (values != null && !values.isEmpty()) {
             DrawnValue drawn = values.remove();
-            if (usedValues.add(drawn)) {
+            if (drawn.value() > lowerBound && usedValues.add(drawn)) {
                 return drawn;
             }
         }

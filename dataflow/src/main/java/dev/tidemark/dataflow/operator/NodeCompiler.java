@@ -72,6 +72,10 @@ public final class NodeCompiler {
                                 project));
             case Plan.Project project -> compileProject(project, keyColumns, input.get());
             case Plan.FlatMap flatMap -> new FlatMapNode(input.get(), flatMap, flatMap);
+            case Plan.Ordinal(Plan.TopK sort, Integer sequenceId)
+            when sort.isSort() && !constant ->
+                new AscendingOrdinalNode(
+                        input.get(), sort.order(), sequenceId, sort.types().size());
             case Plan.Ordinal ordinal ->
                 new OrdinalNode(
                         input.get(),

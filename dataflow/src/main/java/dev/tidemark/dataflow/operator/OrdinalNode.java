@@ -67,8 +67,9 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
         }
 
         private long addOccurrence(Row row) {
-            long ordinal =
-                    sequenceId == null ? ++counter : execution.getEnvironment().allocateSequenceValue(sequenceId, row);
+            long ordinal = sequenceId == null
+                    ? ++counter
+                    : execution.getEnvironment().allocateSequenceValue(sequenceId, row, Long.MIN_VALUE);
             if (execution.isLive()) {
                 execution.reserveBytes(ENTRY_BYTES + row.getEncoded().length);
                 occurrences.compute(Bytes.wrap(row.getEncoded()), (_, previous) -> new Occurrence(ordinal, previous));

@@ -2,6 +2,7 @@ package dev.tidemark.dataflow.sort;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.KeyCodec;
@@ -39,6 +40,13 @@ public final class ExternalSort implements AutoCloseable {
         }
     }
 
+    /** Appends the key of {@code row}, such that unsigned byte order is the order of {@code sortKey}. */
+    public static void writeSortKey(ByteWriter writer, Row row, SortKey sortKey) {
+        Object value = row.get(sortKey.column());
+        // NULL encodes to 0xFE and its inverse to 0x01. Values and their inverses start with a byte between those.
+        writeKey(writer, value, value == null ? sortKey.nullsFirst() : sortKey.descending());
+    }
+
     /** Returns the sorted updates of {@code input} and those added before. Closing the cursor closes this sort. */
     public UpdateCursor sort(UpdateCursor input) {
         UpdateCursor output = Cursors.defer(input, () -> {
@@ -51,9 +59,7 @@ public final class ExternalSort implements AutoCloseable {
     public void add(Update update) {
         key.reset();
         for (SortKey sortKey : order) {
-            Object value = update.row().get(sortKey.column());
-            // NULL encodes to 0xFE and its inverse to 0x01. Values and their inverses start with a byte between those.
-            writeKey(key, value, value == null ? sortKey.nullsFirst() : sortKey.descending());
+            writeSortKey(key, update.row(), sortKey);
         }
         KeyCodec.writeValue(key, updateCount++);
         store.add(key, update.row(), update.diff());

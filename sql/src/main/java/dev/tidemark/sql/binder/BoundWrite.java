@@ -7,6 +7,7 @@ import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +18,8 @@ public record BoundWrite(
         int tableId,
         Relation relation,
         List<Expression> outputs,
-        @Nullable List<ResultColumn> returning) {
+        @Nullable List<ResultColumn> returning,
+        List<SortKey> returningOrder) {
     private static final Expression NO_ROW = new Constant(null, SqlType.RECORD);
 
     /** Each null argument stands for an absent row. */
@@ -27,7 +29,8 @@ public record BoundWrite(
                 tableId,
                 relation,
                 List.of(Objects.requireNonNullElse(oldRow, NO_ROW), Objects.requireNonNullElse(newRow, NO_ROW), NO_ROW),
-                null);
+                null,
+                List.of());
     }
 
     public static Expression createRow(List<? extends Expression> values) {
@@ -36,7 +39,7 @@ public record BoundWrite(
 
     public StatementPlan.Write createPlan(PlanningContext planning) {
         return new StatementPlan.Write(
-                new Optimizer(planning).createPlan(relation, outputs), tableId, listReturningTypes());
+                new Optimizer(planning).createPlan(relation, outputs), tableId, listReturningTypes(), returningOrder);
     }
 
     public List<SqlType> listReturningTypes() {

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import com.google.common.collect.Streams;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Binds ON CONFLICT as a join of the proposed rows with the table: an anti join for DO NOTHING, and a left join for DO UPDATE. */
 final class ConflictBinder {
@@ -103,9 +105,33 @@ final class ConflictBinder {
         if (node.assignments().isEmpty()) {
             return bindDoNothing(checked, mayRepeatKeys);
         }
-        return mayRepeatKeys && (node.where() != null || mayChangeKey())
-                ? bindDoUpdateInOrder(checked)
-                : bindDoUpdate(mayRepeatKeys ? refuseRepeatedKeys(checked) : checked);
+        if (!mayRepeatKeys) {
+            return bindDoUpdate(checked, List.of());
+        }
+        if (node.where() != null || mayChangeKey()) {
+            return bindDoUpdateInOrder(checked);
+        }
+        RowOrders.Ordered ordered = target.deriveReturningOrder(checked.relation());
+
+        Projection grouped = refuseRepeatedKeys(new Projection(
+                ordered.relation(), Relations.concat(checked.columns(), listSortColumns(ordered.order()))));
+        int width = checked.columns().size();
+        return bindDoUpdate(
+                new Projection(grouped.relation(), grouped.columns().subList(0, width)),
+                replaceSortColumns(ordered.order(), grouped.columns().stream().skip(width)));
+    }
+
+    private static List<Column> listSortColumns(List<AggregateCall.Ordering> order) {
+        return order.stream().map(key -> (Column) key.key()).toList();
+    }
+
+    private static List<AggregateCall.Ordering> replaceSortColumns(
+            List<AggregateCall.Ordering> order, Stream<Column> columns) {
+        return Streams.zip(
+                        order.stream(),
+                        columns,
+                        (key, column) -> new AggregateCall.Ordering(column, key.descending(), key.nullsFirst()))
+                .toList();
     }
 
     /** Proposed rows with a unique {@code number}, and the {@code order} in which they take effect. */
@@ -139,7 +165,11 @@ final class ConflictBinder {
                     ? keepFirstOfEachKey(inserted, numbered)
                     : skipConflictsInOrder(inserted, numbered.order());
         }
-        return target.finishWrite(inserted.relation(), null, WriteTarget.RowVersion.of(inserted.columns()), List.of());
+        return target.finishWrite(
+                target.deriveReturningOrder(inserted.relation()),
+                null,
+                WriteTarget.RowVersion.of(inserted.columns()),
+                List.of());
     }
 
     private Projection keepFirstOfEachKey(Projection rows, NumberedRows numbered) {
@@ -252,7 +282,7 @@ final class ConflictBinder {
     }
 
     /** Binds DO UPDATE for {@code proposed} rows that cannot affect each other. */
-    private BoundWrite bindDoUpdate(Projection proposed) {
+    private BoundWrite bindDoUpdate(Projection proposed, List<AggregateCall.Ordering> returningOrder) {
         Projection joined = joinExistingRows(proposed);
         List<Column> existing = getExistingColumns(joined);
         Expression isNew = createIsNew(existing);
@@ -269,7 +299,7 @@ final class ConflictBinder {
                                 List.of(proposed.columns().get(position)),
                                 assigned.getOrDefault(position, existing.get(position))))
                         .toList());
-        return finishDoUpdate(existing, newRow, assigned.keySet());
+        return finishDoUpdate(existing, newRow, assigned.keySet(), returningOrder);
     }
 
     /** What a proposed row does depends on the earlier ones with its key, or on all earlier ones if an update can change the key. One function sees those in order. */
@@ -284,10 +314,12 @@ final class ConflictBinder {
         Expression updatedRow = BoundWrite.createRow(IntStream.range(0, width)
                 .mapToObj(position -> assigned.getOrDefault(position, existing.get(position)))
                 .toList());
+        List<AggregateCall.Ordering> returningOrder = target.hasReturningClause() ? numbered.order() : List.of();
         List<Expression> fields = List.of(
                 BoundWrite.createRow(proposed.columns()),
                 createOldRow(existing),
-                DeferredErrors.deferErrors(new Expression.Case(List.of(isUpdated), List.of(updatedRow), NO_ROW)));
+                DeferredErrors.deferErrors(new Expression.Case(List.of(isUpdated), List.of(updatedRow), NO_ROW)),
+                BoundWrite.createRow(Relations.getSortKeys(returningOrder)));
         Projection rows =
                 new Projection(target.getDeferred().attachColumns(joined.relation(), fields), proposed.columns());
         Projection changes = expandGroups(
@@ -296,11 +328,13 @@ final class ConflictBinder {
                 numbered.order(),
                 KeyConflicts.UPDATE_FUNCTION,
                 keys,
-                planning.createColumnsFor(Relations.concat(existing, existing)));
+                planning.createColumnsFor(
+                        Relations.concat(Relations.concat(existing, existing), listSortColumns(returningOrder))));
         return finishDoUpdate(
                 getExistingColumns(changes),
                 new Projection(changes.relation(), changes.columns().subList(0, width)),
-                assigned.keySet());
+                assigned.keySet(),
+                replaceSortColumns(returningOrder, changes.columns().stream().skip(2L * width)));
     }
 
     private Expression bindWhere(Projection joined) {
@@ -323,16 +357,21 @@ final class ConflictBinder {
         return target.getDeferred().createErrorDeferral(Expressions.TRUE);
     }
 
-    private BoundWrite finishDoUpdate(List<Column> existing, Projection newRow, Set<Integer> assignedPositions) {
+    private BoundWrite finishDoUpdate(
+            List<Column> existing,
+            Projection newRow,
+            Set<Integer> assignedPositions,
+            List<AggregateCall.Ordering> returningOrder) {
         return target.finishWrite(
-                newRow.relation(),
+                new RowOrders.Ordered(newRow.relation(), returningOrder),
                 new WriteTarget.RowVersion(existing, createOldRow(existing)),
                 target.checkUpdatedRow(newRow.columns(), assignedPositions),
                 List.of());
     }
 
     private List<Column> getExistingColumns(Projection joined) {
-        return joined.columns().subList(table.columns().size(), joined.columns().size());
+        return joined.columns()
+                .subList(table.columns().size(), 2 * table.columns().size());
     }
 
     private Expression createOldRow(List<Column> existing) {

@@ -328,7 +328,7 @@ final class DeferredColumns {
                         producer.relation() instanceof Relation.Ordinal ordinal && ordinal.sequenceId() != null;
                 yield Relations.mapInputs(
                         producer.relation(),
-                        _ -> takesSequenceValues ? context.getRowOrders().sortRows(input) : input);
+                        _ -> takesSequenceValues ? context.getRowOrders().sortForNumbering(input) : input);
             }
             case ROW_IDENTITY ->
                 context.getRowOrders().addRowIdentity(input, producer.columns().getFirst());
@@ -371,7 +371,7 @@ final class DeferredColumns {
         return RowOrders.getKind(input) == RowOrders.Kind.UNSPECIFIED
                 ? new Relation.Extend(orders.addRowIdentity(input, identity), List.of(number), List.of(ZERO))
                 : new Relation.Extend(
-                        new Relation.Ordinal(orders.sortRows(input), null, number),
+                        new Relation.Ordinal(orders.sortForNumbering(input), null, number),
                         List.of(identity),
                         List.of(BoundWrite.createRow(List.of())));
     }

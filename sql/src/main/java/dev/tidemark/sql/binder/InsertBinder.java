@@ -158,7 +158,7 @@ final class InsertBinder {
 
     private BoundWrite finishInsert(Projection row) {
         return target.finishWrite(
-                row.relation(),
+                target.deriveReturningOrder(row.relation()),
                 null,
                 new WriteTarget.RowVersion(
                         row.columns(), target.checkNewRow(row.columns(), BoundWrite.createRow(row.columns()))),

@@ -14,9 +14,12 @@ import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.RowOrders;
+import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ExpressionNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +56,10 @@ final class WriteTarget {
 
     TableDefinition getTable() {
         return table;
+    }
+
+    boolean hasReturningClause() {
+        return !node.returning().isEmpty();
     }
 
     DeferredColumns getDeferred() {
@@ -188,6 +195,23 @@ final class WriteTarget {
             @Nullable RowVersion oldRow,
             @Nullable RowVersion newRow,
             List<Scope.Field> otherFields) {
+        return finishWrite(new RowOrders.Ordered(relation, List.of()), oldRow, newRow, otherFields);
+    }
+
+    /** Returns {@code relation} with the keys by which RETURNING must sort it, if changes of tables may add rows out of order. */
+    RowOrders.Ordered deriveReturningOrder(Relation relation) {
+        return hasReturningClause() && RowOrders.mayChangeOutOfOrder(relation)
+                ? context.getRowOrders().deriveTotalOrder(relation)
+                : new RowOrders.Ordered(relation, List.of());
+    }
+
+    /** As {@link #finishWrite(Relation, RowVersion, RowVersion, List)}, with the RETURNING rows in the order of {@code ordered}. */
+    BoundWrite finishWrite(
+            RowOrders.Ordered ordered,
+            @Nullable RowVersion oldRow,
+            @Nullable RowVersion newRow,
+            List<Scope.Field> otherFields) {
+        Relation relation = ordered.relation();
         BoundWrite write = BoundWrite.create(
                 table.id(), relation, oldRow == null ? null : oldRow.value(), newRow == null ? null : newRow.value());
         if (node.returning().isEmpty()) {
@@ -210,13 +234,19 @@ final class WriteTarget {
                 new ExpressionBinder(
                         context, outer.createChild(fields), Clause.createRowClause("RETURNING", deferred)));
         List<Expression> values = Relations.mapAll(list.outputs(), context::resolveUnknown);
+        List<SortKey> order = new ArrayList<>();
+        ordered.order()
+                .forEach(key ->
+                        order.add(new SortKey(values.size() + order.size(), key.descending(), key.nullsFirst())));
         return new BoundWrite(
                 table.id(),
                 deferred.attachColumns(nulls.relation(), values),
                 Relations.concat(
                         write.outputs().subList(0, StatementPlan.Write.RETURNING_ROW),
-                        List.of(BoundWrite.createRow(values))),
-                Binder.describeColumns(list.names(), values, list.origins()));
+                        List.of(BoundWrite.createRow(
+                                Relations.concat(values, Relations.getSortKeys(ordered.order()))))),
+                Binder.describeColumns(list.names(), values, list.origins()),
+                order);
     }
 
     /** Adds {@code row} as the relation {@code name}, unless one of {@code fields} has taken that name. Only an absent row has no primary key. */

@@ -25,8 +25,8 @@ public final class KeyConflicts {
 
     /**
      * Takes an array of records and the result of {@link #encodeKeys}. A record has the proposed row, the row that has its key before the statement
-     * or NULL, and the updated version of that row, or NULL if it is not to be updated, wrapped by {@link DeferredErrors#deferErrors}.
-     * Returns each new row, followed by the old one or by NULLs.
+     * or NULL, and the updated version of that row, or NULL if it is not to be updated, wrapped by {@link DeferredErrors#deferErrors}, and a record of sort keys.
+     * Returns each new row, followed by the old one or by NULLs, and then by its sort keys.
      */
     public static final String UPDATE_FUNCTION = "$update_conflicts";
 
@@ -73,17 +73,19 @@ public final class KeyConflicts {
         for (Object element : proposals.getValues()) {
             Row proposal = (Row) Objects.requireNonNull(element);
             Row proposed = (Row) Objects.requireNonNull(proposal.get(0));
+            Row sortKeys = (Row) Objects.requireNonNull(proposal.get(3));
             List<Bytes> key = encodeRowKeys(proposed, keys);
             if (key.stream().anyMatch(writtenKeys::contains)) {
                 throw REPEATED_KEY.toException();
             }
             if (!(proposal.get(1) instanceof Row existing) || releasedKeys.containsAll(key)) {
                 writtenKeys.addAll(key);
-                changes.add(proposed.concat(Row.of(new Object[proposed.getWidth()])));
+                changes.add(
+                        proposed.concat(Row.of(new Object[proposed.getWidth()])).concat(sortKeys));
             } else if (DeferredErrors.getValue((Row) Objects.requireNonNull(proposal.get(2))) instanceof Row updated) {
                 releasedKeys.addAll(key);
                 writtenKeys.addAll(encodeRowKeys(updated, keys));
-                changes.add(updated.concat(existing));
+                changes.add(updated.concat(existing).concat(sortKeys));
             }
         }
         return changes.iterator();

@@ -94,7 +94,9 @@ public final class PlanImporter {
                 Column column = context.createColumn(SqlType.INT8);
                 yield new Projection(
                         new Relation.Ordinal(
-                                new RowOrders(context).sortRows(input.relation()), ordinal.sequenceId(), column),
+                                new RowOrders(context).sortForNumbering(input.relation()),
+                                ordinal.sequenceId(),
+                                column),
                         Relations.concat(input.columns(), List.of(column)));
             }
         };

@@ -73,7 +73,8 @@ public final class RowOrders {
                 : Kind.STREAMED;
     }
 
-    private static boolean isSort(Relation.TopK topK) {
+    /** Returns whether {@code topK} keeps all rows. */
+    public static boolean isSort(Relation.TopK topK) {
         return topK.groupColumns().isEmpty() && topK.limit() == null && topK.offset() == null;
     }
 
@@ -88,10 +89,20 @@ public final class RowOrders {
 
     /** Returns {@code relation} in a form whose first evaluation yields the rows in their order. */
     public Relation sortRows(Relation relation) {
-        if (getKind(relation) != Kind.SORTED) {
-            return relation;
-        }
-        Ordered rows = deriveOrder(relation);
+        return getKind(relation) == Kind.SORTED ? addSort(deriveOrder(relation)) : relation;
+    }
+
+    /** As {@link #sortRows}, and also sorts if later changes of tables may arrive out of order. That sort has no ties, so all numberings of the rows agree. */
+    public Relation sortForNumbering(Relation relation) {
+        return mayChangeOutOfOrder(relation) ? addSort(deriveTotalOrder(relation)) : sortRows(relation);
+    }
+
+    /** Returns whether the rows have an order, and a change of a table may add a row anywhere in it. */
+    public static boolean mayChangeOutOfOrder(Relation relation) {
+        return getKind(relation) != Kind.UNSPECIFIED && RelationProperties.dependsOnTables(relation);
+    }
+
+    private static Relation addSort(Ordered rows) {
         return new Relation.TopK(rows.relation(), List.of(), rows.order(), null, null);
     }
 

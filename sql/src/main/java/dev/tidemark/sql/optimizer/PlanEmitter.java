@@ -10,6 +10,7 @@ import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.SortKey;
@@ -262,7 +263,9 @@ final class PlanEmitter {
 
     /** Drops unused columns of stored rows, so that a concurrent change to one does not give its row another sequence value. */
     private Emitted emitOrdinalInput(Relation.Ordinal ordinal, BitSet neededIds) {
-        if (ordinal.sequenceId() == null || !Relations.containsNode(ordinal, Relation.Scan.class::isInstance)) {
+        if (ordinal.sequenceId() == null
+                || (ordinal.input() instanceof Relation.TopK topK && RowOrders.isSort(topK))
+                || !Relations.containsNode(ordinal, Relation.Scan.class::isInstance)) {
             return emitRelation(ordinal.input(), neededIds);
         }
         List<Column> columns = findNeededOutputs(ordinal.input(), neededIds);

@@ -7,6 +7,12 @@ import java.util.List;
 public sealed interface StatementPlan {
     Plan source();
 
+    /** Returns the sort keys of the result rows. */
+    List<SortKey> order();
+
+    /** Returns the number of columns of a result row that the client receives. */
+    int outputWidth();
+
     /** Returns the rows of {@code source} in {@code order}, cut to the first {@code outputWidth} columns. */
     record Query(Plan source, List<SortKey> order, int outputWidth) implements StatementPlan {}
 
@@ -18,10 +24,21 @@ public sealed interface StatementPlan {
      * unique constraints.
      *
      * @param returningTypes the column types of the RETURNING row; empty without that clause
+     * @param order the order of the RETURNING rows, by further columns of theirs that the client does not receive. If it is
+     *     empty, they have the order in which {@code source} yields them.
      */
-    record Write(Plan source, int tableId, List<SqlType> returningTypes) implements StatementPlan {
+    record Write(Plan source, int tableId, List<SqlType> returningTypes, List<SortKey> order) implements StatementPlan {
         public static final int OLD_ROW = 0;
         public static final int NEW_ROW = 1;
         public static final int RETURNING_ROW = 2;
+
+        public Write(Plan source, int tableId, List<SqlType> returningTypes) {
+            this(source, tableId, returningTypes, List.of());
+        }
+
+        @Override
+        public int outputWidth() {
+            return returningTypes.size();
+        }
     }
 }

@@ -171,7 +171,10 @@ final class DataStatementPlanner {
     private StatementPlan.Write planWrite(BoundWrite write) {
         columns = write.returning();
         return new StatementPlan.Write(
-                createPlan(write.relation(), write.outputs()), write.tableId(), write.listReturningTypes());
+                createPlan(write.relation(), write.outputs()),
+                write.tableId(),
+                write.listReturningTypes(),
+                write.returningOrder());
     }
 
     private Action planCopyIn(DataStatement.CopyIn copy) {

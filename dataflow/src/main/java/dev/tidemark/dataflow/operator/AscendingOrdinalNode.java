@@ -1,0 +1,232 @@
+package dev.tidemark.dataflow.operator;
+
+import com.google.common.base.Verify;
+import com.google.common.collect.AbstractIterator;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.dataflow.sort.ExternalSort;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.SortKey;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends a unique number to each row of a sort, such that the numbers ascend in {@code order} at every timestamp.
+ *
+ * <p>A new row takes a free number between those of its neighbors. If there is none, it takes the number of its successor, which is
+ * renumbered in the same way. When that affects many rows, all rows are renumbered once with a free number after each, so that later
+ * changes cost work in proportion to the new rows, and not to the whole input.
+ */
+record AscendingOrdinalNode(
+        Node input, List<SortKey> order, @Nullable Integer sequenceId, int inputWidth) implements Node {
+    private static final int ENTRY_BYTES = 200;
+
+    /** The most rows that one change of the input renumbers before gaps are created. */
+    private static final int MAX_SHIFTED_ROW_COUNT = 1024;
+
+    private static final Comparator<NumberedRow> BY_KEY_AND_NUMBER =
+            Comparator.comparing(NumberedRow::sortKey).thenComparingLong(NumberedRow::number);
+
+    @Override
+    public Operator start(Execution execution) {
+        return execution.isLive()
+                ? new AscendingOrdinalOperator(execution)
+                : new OrdinalNode(input, sequenceId, inputWidth).start(execution);
+    }
+
+    @Override
+    public void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
+        input.collectInitialReads(context, reads);
+    }
+
+    private record NumberedRow(Bytes sortKey, long number, Bytes encodedRow) {
+        Update toUpdate(long diff) {
+            return new Update(Row.wrapEncoded(encodedRow.getArray()).concat(Row.of(number)), diff);
+        }
+
+        long estimateBytes() {
+            return ENTRY_BYTES + sortKey.getLength() + encodedRow.getLength();
+        }
+
+        NumberedRow withNumber(long newNumber) {
+            return new NumberedRow(sortKey, newNumber, encodedRow);
+        }
+    }
+
+    private final class AscendingOrdinalOperator implements Operator {
+        private final Execution execution;
+        private final Operator source;
+        private final ByteWriter keyWriter = new ByteWriter(32);
+
+        /** In this order, the numbers ascend too. */
+        private final NavigableSet<NumberedRow> numberedRows = new TreeSet<>(BY_KEY_AND_NUMBER);
+
+        /** The same rows by their encoding. */
+        private final NavigableSet<NumberedRow> rowsByEncoding =
+                new TreeSet<>(Comparator.comparing(NumberedRow::encodedRow).thenComparingLong(NumberedRow::number));
+
+        private final Queue<NumberedRow> unnumberedRows = new PriorityQueue<>(BY_KEY_AND_NUMBER);
+        private final LongSortedSet freeNumbers = new LongRBTreeSet();
+        private long counter;
+        private int shiftedRowCount;
+
+        AscendingOrdinalOperator(Execution execution) {
+            this.execution = execution;
+            this.source = input.start(execution);
+        }
+
+        @Override
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
+            return execution.mapUpdates(source.loadRows(keys, timestamp), (update, output) -> {
+                if (tryForwardError(update, output)) {
+                    return;
+                }
+                for (long remaining = update.diff(); remaining > 0; remaining--) {
+                    NumberedRow row = createRow(update.row());
+                    long number = sequenceId == null
+                            ? ++counter
+                            : execution
+                                    .getEnvironment()
+                                    .allocateSequenceValue(sequenceId, update.row(), getLowerBound(row));
+                    output.add(addRow(row.withNumber(number)));
+                }
+            });
+        }
+
+        @Override
+        public UpdateCursor advance(long afterTimestamp, long timestamp) {
+            UpdateCursor changes = source.advance(afterTimestamp, timestamp);
+            shiftedRowCount = 0;
+            return Cursors.defer(
+                    changes,
+                    () -> Cursors.concatenate(List.of(
+                            execution.mapUpdates(
+                                    UpdateCursor.of(execution.consolidateUpdates(changes)), this::applyChange),
+                            Cursors.flatten(this::numberNextRow, () -> {}))));
+        }
+
+        private boolean tryForwardError(Update update, List<Update> output) {
+            boolean isError = ErrorRows.isError(update.row(), inputWidth);
+            if (isError) {
+                output.add(new Update(ErrorRows.widen(update.row(), inputWidth + 1), update.diff()));
+            }
+            return isError;
+        }
+
+        private void applyChange(Update update, List<Update> output) {
+            if (tryForwardError(update, output)) {
+                return;
+            }
+            for (long remaining = update.diff(); remaining > 0; remaining--) {
+                unnumberedRows.add(createRow(update.row()));
+            }
+            for (long remaining = update.diff(); remaining < 0; remaining++) {
+                Bytes encodedRow = Bytes.wrap(update.row().getEncoded());
+                NumberedRow row = rowsByEncoding.floor(new NumberedRow(Bytes.EMPTY, Long.MAX_VALUE, encodedRow));
+                Verify.verify(row != null && row.encodedRow().equals(encodedRow), "retraction of an absent row");
+                output.add(removeRow(Objects.requireNonNull(row)));
+                execution.reserveBytes(-row.estimateBytes());
+            }
+        }
+
+        /** Numbers the first of {@link #unnumberedRows} and returns the resulting updates, or null if there is none. */
+        private @Nullable UpdateCursor numberNextRow() {
+            if (unnumberedRows.isEmpty()) {
+                return null;
+            }
+            if (shiftedRowCount > MAX_SHIFTED_ROW_COUNT && freeNumbers.size() < numberedRows.size() / 2) {
+                return renumberWithGaps();
+            }
+            NumberedRow row = unnumberedRows.remove();
+            List<Update> output = new ArrayList<>(2);
+            NumberedRow successor = numberedRows.higher(row.withNumber(Long.MAX_VALUE));
+            long number = findFreeNumber(getLowerBound(row));
+            if (successor != null && number > successor.number()) {
+                number = successor.number();
+                output.add(removeRow(successor));
+                unnumberedRows.add(successor);
+                shiftedRowCount++;
+            }
+            output.add(addRow(row.withNumber(number)));
+            return UpdateCursor.of(output);
+        }
+
+        /** Retracts all rows, and adds them and {@link #unnumberedRows} with every second of twice as many numbers. */
+        private UpdateCursor renumberWithGaps() {
+            Iterator<Update> updates = new AbstractIterator<>() {
+                private boolean isRetracting = true;
+                private long lastNumber = Long.MIN_VALUE;
+
+                @Override
+                protected @Nullable Update computeNext() {
+                    isRetracting &= !numberedRows.isEmpty();
+                    if (isRetracting) {
+                        unnumberedRows.add(numberedRows.getFirst());
+                        return removeRow(numberedRows.getFirst());
+                    }
+                    if (unnumberedRows.isEmpty()) {
+                        return endOfData();
+                    }
+                    lastNumber = findFreeNumber(findFreeNumber(lastNumber));
+                    return addRow(unnumberedRows.remove().withNumber(lastNumber));
+                }
+            };
+            return Cursors.fromIterator(updates);
+        }
+
+        /** Returns the least free number above {@code lowerBound}, which is newly drawn if there is none. */
+        private long findFreeNumber(long lowerBound) {
+            LongIterator candidates = freeNumbers.iterator(lowerBound);
+            if (candidates.hasNext()) {
+                return candidates.nextLong();
+            }
+            long number =
+                    sequenceId == null ? ++counter : execution.getEnvironment().allocateSequenceValue(sequenceId);
+            freeNumbers.add(number);
+            return number;
+        }
+
+        /** Returns the greatest number of the rows that sort strictly before {@code row}. */
+        private long getLowerBound(NumberedRow row) {
+            NumberedRow predecessor = numberedRows.lower(row.withNumber(Long.MIN_VALUE));
+            return predecessor == null ? Long.MIN_VALUE : predecessor.number();
+        }
+
+        private NumberedRow createRow(Row row) {
+            keyWriter.reset();
+            order.forEach(sortKey -> ExternalSort.writeSortKey(keyWriter, row, sortKey));
+            NumberedRow result = new NumberedRow(Bytes.wrap(keyWriter.toByteArray()), 0, Bytes.wrap(row.getEncoded()));
+            execution.reserveBytes(result.estimateBytes());
+            return result;
+        }
+
+        private Update addRow(NumberedRow row) {
+            numberedRows.add(row);
+            rowsByEncoding.add(row);
+            freeNumbers.remove(row.number());
+            return row.toUpdate(1);
+        }
+
+        private Update removeRow(NumberedRow row) {
+            numberedRows.remove(row);
+            rowsByEncoding.remove(row);
+            freeNumbers.add(row.number());
+            return row.toUpdate(-1);
+        }
+    }
+}
