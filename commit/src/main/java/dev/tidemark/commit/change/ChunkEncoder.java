@@ -25,16 +25,15 @@ public final class ChunkEncoder {
 
     private static final int ROWS_PER_TIMEOUT_CHECK = 64;
 
-    private final RowLocalWrite write;
     private final Evaluator evaluator;
     private final ChunkBuffers buffers;
     private final Map<Integer, KeyBounds> newKeyBounds = new TreeMap<>();
     private final List<Row> returningRows = new ArrayList<>();
+    private final EffectBuilder effect;
     private long returningBytes;
-    private long rowCount;
 
     private ChunkEncoder(RowLocalWrite write, int partitionCount) {
-        this.write = write;
+        effect = new EffectBuilder(write.target(), (row, _) -> addReturningRow(row), this::addUpdate);
         evaluator = RowLocalWrite.compileSteps(write.steps());
         buffers = new ChunkBuffers(partitionCount, Integer.MAX_VALUE);
     }
@@ -77,14 +76,13 @@ public final class ChunkEncoder {
                 && newRow.getEncoded().length > Limits.MAX_ROW_BYTES) {
             return false;
         }
-        WriteExpansion.expandRow(write.target(), output, 1, this::addUpdate);
-        rowCount++;
-        Row returningRow = WriteExpansion.findReturningRow(output);
-        if (returningRow != null) {
-            returningRows.add(returningRow);
-            returningBytes += returningRow.getEncoded().length;
-        }
+        effect.addOutput(output, 1);
         return true;
+    }
+
+    private void addReturningRow(Row row) {
+        returningRows.add(row);
+        returningBytes += row.getEncoded().length;
     }
 
     private void addUpdate(TableUpdate update) {
@@ -95,6 +93,7 @@ public final class ChunkEncoder {
     }
 
     private EncodedChanges getChanges() {
-        return new EncodedChanges(buffers.copyChunks(), buffers.getKeyBounds(), newKeyBounds, rowCount, returningRows);
+        return new EncodedChanges(
+                buffers.copyChunks(), buffers.getKeyBounds(), newKeyBounds, effect.getRowCount(), returningRows);
     }
 }

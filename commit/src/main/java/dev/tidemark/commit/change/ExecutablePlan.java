@@ -28,7 +28,7 @@ public final class ExecutablePlan {
     private final boolean readsTables;
     private final Set<String> settingNames;
     private final int resultTypeHash;
-    private final boolean inPlace;
+    private final WriteStrategy writeStrategy;
     private final boolean singleScanQuery;
     private final boolean readsFewRows;
     private final boolean pointAccess;
@@ -42,7 +42,7 @@ public final class ExecutablePlan {
         readsTables = Plans.readsTables(plan.source());
         settingNames = Plans.collectSettings(plan.source());
         resultTypeHash = hashTypes(listResultTypes(plan));
-        inPlace = InPlacePlan.isInPlace(plan);
+        writeStrategy = WriteStrategy.choose(plan, dataflow);
         singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
         pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, catalog));
         readsFewRows = dataflow.isIndexed() || isTotal(plan.source());
@@ -80,9 +80,8 @@ public final class ExecutablePlan {
         return settingNames;
     }
 
-    /** Returns whether {@link InPlacePlan} can evaluate the statement. */
-    public boolean isInPlace() {
-        return inPlace;
+    public WriteStrategy getWriteStrategy() {
+        return writeStrategy;
     }
 
     /** Returns whether the statement is a query that only filters and projects one scan. */

@@ -4,11 +4,8 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Evaluator;
-import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -36,20 +33,10 @@ public final class InPlacePlan {
                 .toArray();
     }
 
-    /** Returns whether {@code plan} is a write that only filters and projects the rows that it replaces. */
-    static boolean isInPlace(StatementPlan plan) {
-        return plan instanceof StatementPlan.Write write
-                && write.source() instanceof Plan.Project outputs
-                && outputs.expressions().get(StatementPlan.Write.OLD_ROW) instanceof Expression.Tuple
-                && RowLocalWrite.collectSteps(outputs, new ArrayList<>()) instanceof Plan.Scan scan
-                && scan.tableId() == write.tableId();
-    }
-
-    /** Compiles {@code plan}, which must have {@link ExecutablePlan#isInPlace}. */
+    /** Compiles {@code plan}, whose strategy must be {@link WriteStrategy.InPlace}. */
     public static InPlacePlan compile(ExecutablePlan plan) {
-        List<RowLocalWrite.Step> steps = new ArrayList<>();
-        RowLocalWrite.collectSteps(plan.getPlan().source(), steps);
-        return new InPlacePlan(plan, RowLocalWrite.compileSteps(steps));
+        return new InPlacePlan(
+                plan, RowLocalWrite.compileSteps(((WriteStrategy.InPlace) plan.getWriteStrategy()).steps()));
     }
 
     /**

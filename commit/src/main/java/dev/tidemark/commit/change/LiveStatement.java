@@ -40,8 +40,8 @@ public final class LiveStatement implements AutoCloseable {
     private @Nullable List<TableUpdate> updates = new ArrayList<>(2);
 
     private boolean hasCorrections;
-    private boolean insertsKeys;
-    private long rowCount;
+    private ChangeListener listener = ChangeListener.NONE;
+    private EffectBuilder effect;
     private ResultRows rows = new ResultRows();
     private @Nullable List<TableChanges> changes;
     private @Nullable Effect fixedEffect;
@@ -61,6 +61,7 @@ public final class LiveStatement implements AutoCloseable {
         this.context = context;
         this.input = input;
         this.sequenceValues = sequenceValues;
+        effect = createEffectBuilder();
     }
 
     public static LiveStatement create(ExecutablePlan plan, StatementContext context, @Nullable UpdateCursor input) {
@@ -155,11 +156,11 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Returns whether the statement inserts keys that could collide with those of other rows. */
     public boolean insertsKeys() {
-        return insertsKeys;
+        return effect.insertsKeys();
     }
 
     public long getRowCount() {
-        return rowCount;
+        return effect.getRowCount();
     }
 
     /** Returns the error of a statement that fails at every timestamp. */
@@ -179,7 +180,7 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Returns the output with the current row count and {@code resultRows}. */
     public StatementOutput createOutput(List<Update> resultRows) {
-        return new StatementOutput(rowCount, resultRows, isQuery(), plan == null ? 0 : plan.getResultTypeHash());
+        return new StatementOutput(getRowCount(), resultRows, isQuery(), plan == null ? 0 : plan.getResultTypeHash());
     }
 
     /** Returns the output of a staged statement, with all of its result rows if {@code budget} has room for them, or else none. */
@@ -248,7 +249,8 @@ public final class LiveStatement implements AutoCloseable {
     }
 
     /** Evaluates the statement. {@code onReleased} runs once if that outgrows the memory for updates. */
-    void hydrate(long timestamp, TransactionHost host, ChangeListener listener, Runnable onReleased) {
+    void hydrate(long timestamp, TransactionHost host, ChangeListener newListener, Runnable onReleased) {
+        listener = newListener;
         DataflowPlan.Mode mode = readsTables() ? DataflowPlan.Mode.LIVE : DataflowPlan.Mode.ONE_SHOT;
         Dataflow started = Objects.requireNonNull(plan).getDataflow().start(new StatementEnvironment(host), mode);
         dataflow = started;
@@ -259,7 +261,7 @@ public final class LiveStatement implements AutoCloseable {
             // No later update can retract the error of a blind statement, so the rest of its input is not needed.
             for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
                 boolean hadUpdates = updates != null;
-                batch.forEach(update -> addOutput(update, listener));
+                batch.forEach(this::addOutput);
                 if (hadUpdates && updates == null) {
                     onReleased.run();
                 }
@@ -279,20 +281,19 @@ public final class LiveStatement implements AutoCloseable {
         }
     }
 
-    void advanceTimestamp(long timestamp, ChangeListener listener) {
+    void advanceTimestamp(long timestamp, ChangeListener newListener) {
+        listener = newListener;
         if (dataflow != null) {
             dataflow.advance(timestamp).drain(update -> {
                 hasCorrections = true;
-                addOutput(update, listener);
+                addOutput(update);
             });
         }
     }
 
     /** Counts {@code staged}, which a worker has computed in place of the dataflow. */
     void addEncodedChanges(EncodedChanges staged) {
-        rowCount += staged.rowCount();
-        insertsKeys |= !staged.newKeyBounds().isEmpty();
-        staged.returningRows().forEach(row -> addResultRow(row, 1));
+        effect.addStagedChanges(staged);
     }
 
     /** Discards the change set of a statement that reads tables, so that it can be hydrated again. */
@@ -301,8 +302,7 @@ public final class LiveStatement implements AutoCloseable {
         hydrated = false;
         updates = new ArrayList<>(2);
         hasCorrections = false;
-        insertsKeys = false;
-        rowCount = 0;
+        effect = createEffectBuilder();
         if (hasher != null) {
             enableDigest();
         }
@@ -355,26 +355,20 @@ public final class LiveStatement implements AutoCloseable {
         changes = null;
     }
 
-    private void addOutput(Update update, ChangeListener listener) {
-        TableDefinition table = Objects.requireNonNull(plan).getTargetTable();
-        rowCount += update.diff();
+    private EffectBuilder createEffectBuilder() {
+        return new EffectBuilder(getTargetTable(), this::addResultRow, this::addTableUpdate);
+    }
+
+    private void addOutput(Update update) {
         changes = null;
-        Row resultRow = table == null ? update.row() : WriteExpansion.findReturningRow(update.row());
-        if (resultRow != null) {
-            addResultRow(resultRow, update.diff());
+        effect.addOutput(update.row(), update.diff());
+    }
+
+    private void addTableUpdate(TableUpdate update) {
+        if (updates != null) {
+            updates.add(update);
         }
-        if (resultRow != null && !isDiscarded()) {
-            listener.countResultRow(resultRow);
-        }
-        if (table != null) {
-            WriteExpansion.expandRow(table, update.row(), update.diff(), tableUpdate -> {
-                insertsKeys |= tableUpdate.isNewKey();
-                if (updates != null) {
-                    updates.add(tableUpdate);
-                }
-                listener.addUpdate(this, tableUpdate);
-            });
-        }
+        listener.addUpdate(this, update);
     }
 
     private void addResultRow(Row row, long diff) {
@@ -383,11 +377,12 @@ public final class LiveStatement implements AutoCloseable {
         }
         if (!isDiscarded()) {
             rows.add(row, diff);
+            listener.countResultRow(row);
         }
     }
 
     private @Nullable ResultDigest getDigest() {
-        return hasher == null ? null : hasher.computeDigest(rowCount);
+        return hasher == null ? null : hasher.computeDigest(getRowCount());
     }
 
     private void closeDataflow() {

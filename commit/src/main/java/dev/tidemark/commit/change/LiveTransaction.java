@@ -397,7 +397,7 @@ public final class LiveTransaction implements AutoCloseable {
     private void delegateIfRowLocal(LiveStatement statement) {
         RowLocalWrite write =
                 statements.stream().takeWhile(earlier -> earlier != statement).allMatch(LiveStatement::isQuery)
-                        ? RowLocalWrite.find(Objects.requireNonNull(statement.getPlan()), statement.getContext())
+                        ? RowLocalWrite.bindContext(Objects.requireNonNull(statement.getPlan()), statement.getContext())
                         : null;
         if (write != null) {
             source.stopCarryingRows();

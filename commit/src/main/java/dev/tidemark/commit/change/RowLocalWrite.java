@@ -11,7 +11,6 @@ import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.view.LinearPlan;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,22 +20,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param steps the plan's operators in order. They are not merged, so a row fails here exactly if it fails in the dataflow.
  */
-public record RowLocalWrite(int scannedTableId, List<Step> steps, TableDefinition target) {
+public record RowLocalWrite(List<Step> steps, TableDefinition target) {
     /** A predicate, or a tuple that replaces the row. It needs no statement context. */
     public record Step(Expression expression, boolean isFilter) {}
 
-    /** Returns null if {@code plan} has another shape, or has to be evaluated by its session. */
-    static @Nullable RowLocalWrite find(ExecutablePlan plan, StatementContext context) {
-        List<Step> steps = new ArrayList<>();
-        Plan.Scan scan = collectSteps(plan.getPlan().source(), steps);
-        TableDefinition target = plan.getTargetTable();
-        if (scan == null
-                || target == null
-                || steps.stream().anyMatch(step -> Expressions.containsNode(step.expression(), Sleep::isCall))) {
+    /** Returns null if {@code plan} is not row-local, or has to be evaluated by its session. */
+    static @Nullable RowLocalWrite bindContext(ExecutablePlan plan, StatementContext context) {
+        if (!(plan.getWriteStrategy() instanceof WriteStrategy.RowLocal strategy)
+                || strategy.steps().stream()
+                        .anyMatch(step -> Expressions.containsNode(step.expression(), Sleep::isCall))) {
             return null;
         }
-        steps.replaceAll(step -> new Step(Expressions.bindContext(step.expression(), context), step.isFilter()));
-        return new RowLocalWrite(scan.tableId(), steps, target);
+        List<Step> steps = strategy.steps().stream()
+                .map(step -> new Step(Expressions.bindContext(step.expression(), context), step.isFilter()))
+                .toList();
+        return new RowLocalWrite(steps, Objects.requireNonNull(plan.getTargetTable()));
     }
 
     /** Returns a function from a scanned row to the output row of {@code steps}, which is null if a filter rejects it. */

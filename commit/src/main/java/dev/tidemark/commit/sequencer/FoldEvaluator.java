@@ -3,6 +3,7 @@ package dev.tidemark.commit.sequencer;
 import dev.tidemark.commit.change.CarriedRead;
 import dev.tidemark.commit.change.ChunkBuffers;
 import dev.tidemark.commit.change.Effect;
+import dev.tidemark.commit.change.EffectBuilder;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
@@ -14,7 +15,6 @@ import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.change.WorkingSet;
-import dev.tidemark.commit.change.WriteExpansion;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
@@ -297,24 +297,18 @@ final class FoldEvaluator {
         }
         StatementOutput previous =
                 Objects.requireNonNull(statement.effect()).decode().output();
-        long rowCount = previous.rowCount();
         List<Update> rows = new ArrayList<>();
         List<TableUpdate> updates = new ArrayList<>();
-        for (Update output : outputs) {
-            rowCount += output.diff();
-            WriteExpansion.expandRow(
-                    Objects.requireNonNull(plan.getTargetTable()), output.row(), output.diff(), updates::add);
-            Row returningRow = WriteExpansion.findReturningRow(output.row());
-            if (returningRow != null) {
-                rows.add(new Update(returningRow, output.diff()));
-            }
-        }
+        EffectBuilder correction =
+                new EffectBuilder(plan.getTargetTable(), (row, diff) -> rows.add(new Update(row, diff)), updates::add);
+        outputs.forEach(output -> correction.addOutput(output.row(), output.diff()));
+        long rowCount = previous.rowCount() + correction.getRowCount();
         ReceivedResult received = statement.received();
         boolean changesReceivedResult = received != null
                 && received.digest() != null
                 && (rowCount != received.digest().rowCount()
                         || !ResultDigest.compute(0, rows).equals(ResultDigest.EMPTY));
-        if (changesReceivedResult || updates.stream().anyMatch(TableUpdate::isNewKey)) {
+        if (changesReceivedResult || correction.insertsKeys()) {
             return null;
         }
         ChunkBuffers corrections = new ChunkBuffers(state.topology().getPartitionCount(), Integer.MAX_VALUE);

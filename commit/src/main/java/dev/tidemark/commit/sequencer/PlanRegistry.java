@@ -33,7 +33,7 @@ final class PlanRegistry {
         return getEntry(digest, request).getPlan(catalog);
     }
 
-    /** The same for a plan that has {@link ExecutablePlan#isInPlace}. */
+    /** The same for a plan whose strategy is {@code InPlace}. */
     InPlacePlan getInPlacePlan(PlanDigest digest, CommitRequest request, Catalog catalog) {
         return getEntry(digest, request).getInPlacePlan(catalog);
     }

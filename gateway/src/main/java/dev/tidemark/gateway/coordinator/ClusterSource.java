@@ -244,7 +244,6 @@ public final class ClusterSource implements DataSource {
     /** A worker may serve a first page on a network thread, so that page is never evaluated there. */
     private @Nullable RowLocalWrite findDelegatedWrite(ReadSpec spec, List<PartitionCursor> cursors) {
         return delegation != null
-                        && delegation.write().scannedTableId() == spec.tableId()
                         && spec.reduction() == null
                         && cursors.getFirst().token().getLength() > 0
                 ? delegation.write()

@@ -8,6 +8,7 @@ import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.ResultBudget;
 import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.Updates;
+import dev.tidemark.commit.change.WriteStrategy;
 import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
@@ -93,9 +94,7 @@ final class RequestBuilder {
         LiveStatement statement = live.getStatements().getFirst();
         ExecutablePlan plan = statement.getPlan();
         return plan != null
-                && plan.readsTables()
-                && plan.getTargetTable() != null
-                && plan.getDataflow().isLinear()
+                && plan.getWriteStrategy() instanceof WriteStrategy.Linear
                 && !statement.insertsKeys()
                 && !statement.isDiscarded();
     }
@@ -142,7 +141,9 @@ final class RequestBuilder {
     private static @Nullable Selection findSelection(LiveStatement statement, Catalog catalog) {
         ExecutablePlan plan = Objects.requireNonNull(statement.getPlan());
         boolean isSingleScan = statement.isDiscarded() && plan.isSingleScanQuery();
-        if (!(plan.isInPlace() || isSingleScan) || statement.insertsKeys() || statement.hasReceivedError()) {
+        if (!(plan.getWriteStrategy() instanceof WriteStrategy.InPlace || isSingleScan)
+                || statement.insertsKeys()
+                || statement.hasReceivedError()) {
             return null;
         }
         List<TableChanges> changes = statement.getEffect().changes();

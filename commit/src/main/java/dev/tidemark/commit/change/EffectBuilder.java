@@ -1,0 +1,65 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the output rows of a statement's plan into its row count, its result rows and its table updates, wherever those rows were
+ * evaluated. Not thread-safe.
+ */
+public final class EffectBuilder {
+    private final @Nullable TableDefinition targetTable;
+    private final ObjLongConsumer<Row> resultRows;
+    private final Consumer<TableUpdate> updates;
+    private long rowCount;
+    private boolean insertsKeys;
+
+    /**
+     * Starts without rows.
+     *
+     * @param targetTable null for a query
+     * @param resultRows receives each RETURNING row, or each row of a query, with its diff
+     * @param updates receives the updates of the target table and of the key tables of its unique constraints
+     */
+    public EffectBuilder(
+            @Nullable TableDefinition targetTable, ObjLongConsumer<Row> resultRows, Consumer<TableUpdate> updates) {
+        this.targetTable = targetTable;
+        this.resultRows = resultRows;
+        this.updates = update -> {
+            insertsKeys |= update.isNewKey();
+            updates.accept(update);
+        };
+    }
+
+    /** Adds a row of {@link StatementPlan#source}, or with a negative {@code diff} retracts one. */
+    public void addOutput(Row output, long diff) {
+        rowCount += diff;
+        Row resultRow = targetTable == null ? output : WriteExpansion.findReturningRow(output);
+        if (resultRow != null) {
+            resultRows.accept(resultRow, diff);
+        }
+        if (targetTable != null) {
+            WriteExpansion.expandRow(targetTable, output, diff, updates);
+        }
+    }
+
+    /** Adds the row count and the result rows of {@code changes}, whose updates are already staged. */
+    void addStagedChanges(EncodedChanges changes) {
+        rowCount += changes.rowCount();
+        insertsKeys |= !changes.newKeyBounds().isEmpty();
+        changes.returningRows().forEach(row -> resultRows.accept(row, 1));
+    }
+
+    /** Returns the sum of the diffs of all outputs. */
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns whether an update has added or retracted a key that could collide with that of another row. */
+    public boolean insertsKeys() {
+        return insertsKeys;
+    }
+}
