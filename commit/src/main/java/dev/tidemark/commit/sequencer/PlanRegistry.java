@@ -28,6 +28,13 @@ final class PlanRegistry {
         plans.forEach((digest, encoded) -> entries.asMap().putIfAbsent(digest, new Entry(encoded)));
     }
 
+    /** Returns the plan as a gateway sent it, or null if it is unknown. Any thread may call this method. */
+    @Nullable
+    Bytes findEncoded(PlanDigest digest) {
+        Entry entry = entries.getIfPresent(digest);
+        return entry == null ? null : entry.encoded;
+    }
+
     /** Returns a plan of {@code request}. Throws {@link TooLargeException} if it is unknown: the next attempt carries it. */
     ExecutablePlan getPlan(PlanDigest digest, CommitRequest request, Catalog catalog) {
         return getEntry(digest, request).getPlan(catalog);

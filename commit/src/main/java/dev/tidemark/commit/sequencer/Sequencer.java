@@ -1,6 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
@@ -14,6 +15,7 @@ import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.protocol.SequencerResponse.Done;
 import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayDeque;
@@ -140,6 +142,12 @@ public final class Sequencer {
     /** Returns the most contended keys. Any thread may call this method. */
     public SequencerProtocol.ContendedKeys getContendedKeys() {
         return contention.getMostContended();
+    }
+
+    /** Returns a plan that a gateway has sent, or null. Any thread may call this method. */
+    @Nullable
+    Bytes findEncodedPlan(PlanDigest digest) {
+        return plans.findEncoded(digest);
     }
 
     /** Discards this sequencer, and returns the recipients whose requests are in no batch that it has handed out. */

@@ -49,6 +49,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private final Transport transport;
     private final long maxTailBytes;
     private final SequencerMetrics metrics;
+    private final StandbyWarmUp warmUp;
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unansweredCount = new AtomicInteger();
     private final Thread thread = Thread.ofPlatform().name("sequencer").daemon().unstarted(this::run);
@@ -67,6 +68,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         this.maxTailBytes = maxTailBytes;
         this.transport = transport;
         metrics = SequencerMetrics.register(registry);
+        warmUp = new StandbyWarmUp(transport, registry);
         registry.gauge("tidemark.sequencer.queue", unansweredCount);
     }
 
@@ -81,6 +83,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                     ? CompletableFuture.failedFuture(LeaderClient.createNotLeaderError())
                     : CompletableFuture.completedFuture(current.sequencer().getContendedKeys());
         });
+        warmUp.start(() -> LockSupport.unpark(thread));
         thread.start();
     }
 
@@ -151,6 +154,10 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                     SqlState.INSUFFICIENT_RESOURCES,
                     MAX_UNANSWERED_REQUEST_COUNT + " commits are already waiting for the log")));
         }
+        Epoch leading = epoch;
+        if (leading != null && request instanceof CommitRequest commit) {
+            warmUp.offerSample(commit, state.topology(), leading.sequencer());
+        }
         CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
         int count = unansweredCount.incrementAndGet();
         recipient.whenComplete((_, _) -> unansweredCount.decrementAndGet());
@@ -181,6 +188,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                 long term = leadingTerm;
                 if (term == NOT_LEADING) {
                     refuseSubmissions();
+                    warmUp.orderPendingSample(state);
                 } else {
                     usedTimestamp = runEpoch(term, usedTimestamp);
                 }

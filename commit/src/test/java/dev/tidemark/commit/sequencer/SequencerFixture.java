@@ -82,6 +82,10 @@ final class SequencerFixture implements SequencerClock {
         return (long) metrics.deferrals().count();
     }
 
+    ClusterState getState() {
+        return state;
+    }
+
     long getTimestamp() {
         return state.lastTimestamp();
     }
@@ -197,13 +201,17 @@ final class SequencerFixture implements SequencerClock {
         }
 
         CompletableFuture<SequencerResponse> submit() {
+            return SequencerFixture.this.submit(buildRequest());
+        }
+
+        CommitRequest buildRequest() {
             List<TableChanges> changes = stage != null
                     ? List.of()
                     : List.of(new TableChanges(
                             TABLE.id(),
                             false,
                             List.of(new RowChange(KeyCodec.encode(rowId), null, Row.of(rowId, 0L)))));
-            return SequencerFixture.this.submit(new CommitRequest(
+            return new CommitRequest(
                     readTimestamp,
                     catalogVersion,
                     readTimestamp,
@@ -224,7 +232,7 @@ final class SequencerFixture implements SequencerClock {
                     stage,
                     null,
                     reservation,
-                    null));
+                    null);
         }
     }
 }

@@ -8,12 +8,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Chooses replicas by what recent calls showed, and says when a call is slow enough to hedge. Any thread may call any method. */
 final class ReplicaChooser {
-    private static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final long BRIEF_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final int HEDGE_LATENCY_FACTOR = 4;
@@ -32,7 +34,9 @@ final class ReplicaChooser {
 
     private final int localNodeId;
     private final Platform platform;
-    private final Map<Integer, Long> suspicionEndNanos = new ConcurrentHashMap<>();
+
+    /** The suspected nodes, each with the time of its next probe. */
+    private final Map<Integer, Long> nextProbeNanos = new ConcurrentHashMap<>();
     /** Updated without synchronization, because a lost sample does not matter. */
     private volatile long averageLatencyNanos;
 
@@ -74,15 +78,30 @@ final class ReplicaChooser {
         return bestNodeId;
     }
 
-    /** Avoids {@code nodeId} for a short time, because it failed or was slower than another replica. */
+    /** Avoids {@code nodeId} until it answers in time, because it failed or was slower than another replica. */
     void markSuspect(int nodeId) {
-        suspicionEndNanos.put(nodeId, platform.getNanos() + SUSPICION_NANOS);
+        nextProbeNanos.putIfAbsent(nodeId, platform.getNanos() + PROBE_INTERVAL_NANOS);
     }
 
-    /** Notes an answer of {@code nodeId}, even one that lost to a hedge. A node that was only briefly slow is used again. */
-    void recordAnswer(int nodeId, long latencyNanos) {
-        if (latencyNanos < BRIEF_DELAY_NANOS && suspicionEndNanos.containsKey(nodeId)) {
-            suspicionEndNanos.remove(nodeId);
+    /** Returns {@code call}, or a completed future if {@code nodeId} is suspected and so not worth waiting for. */
+    CompletableFuture<?> skipIfSuspected(int nodeId, CompletableFuture<?> call) {
+        return isSuspected(nodeId) ? CompletableFuture.completedFuture(nodeId) : call;
+    }
+
+    /** Returns whether the caller should send {@code nodeId} a copy of a request, which is so once per probe interval. */
+    boolean claimProbe(int nodeId) {
+        Long dueNanos = nextProbeNanos.get(nodeId);
+        if (dueNanos == null) {
+            return false;
+        }
+        long nowNanos = platform.getNanos();
+        return nowNanos - dueNanos >= 0 && nextProbeNanos.replace(nodeId, dueNanos, nowNanos + PROBE_INTERVAL_NANOS);
+    }
+
+    /** Notes an answer of {@code nodeId}, even to a probe or after a hedge. If it came in time, the node is used again. */
+    void recordAnswer(int nodeId, long latencyNanos, long hedgeDelayNanos) {
+        if (latencyNanos < Math.max(BRIEF_DELAY_NANOS, hedgeDelayNanos) && isSuspected(nodeId)) {
+            nextProbeNanos.remove(nodeId);
         }
     }
 
@@ -131,7 +150,6 @@ final class ReplicaChooser {
     }
 
     private boolean isSuspected(int nodeId) {
-        Long endNanos = suspicionEndNanos.get(nodeId);
-        return endNanos != null && endNanos - platform.getNanos() > 0;
+        return nextProbeNanos.containsKey(nodeId);
     }
 }

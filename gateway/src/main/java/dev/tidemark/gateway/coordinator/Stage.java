@@ -198,8 +198,15 @@ final class Stage {
         WorkerProtocol.PrepareStage request = new WorkerProtocol.PrepareStage(id, chunkTimestamp);
         CompletableFuture<?>[] calls =
                 services.snapshots().getSnapshot().topology().listNodes(Topology.Role.WORKER).stream()
-                        .map(worker -> services.transport()
-                                .call(worker.address(), WorkerProtocol.PREPARE_STAGE, request, PREPARE_TIMEOUT_MILLIS))
+                        .map(worker -> services.chooser()
+                                .skipIfSuspected(
+                                        worker.id(),
+                                        services.transport()
+                                                .call(
+                                                        worker.address(),
+                                                        WorkerProtocol.PREPARE_STAGE,
+                                                        request,
+                                                        PREPARE_TIMEOUT_MILLIS)))
                         .toArray(CompletableFuture<?>[]::new);
         cancellation.get().await(CompletableFuture.allOf(calls).handle((_, _) -> true));
     }

@@ -277,24 +277,50 @@ final class WorkerCall implements AutoCloseable {
             }
         }
         pagesByNode.forEach((nodeId, nodePages) -> Lists.partition(nodePages, isBulk ? 1 : nodePages.size())
-                .forEach(group -> send(new Attempt(nodeId, group, nowNanos))));
+                .forEach(group -> {
+                    send(new Attempt(nodeId, group, nowNanos));
+                    probeSuspects(group.getFirst());
+                }));
         hedgeNanos = nowNanos + getHedgeDelayNanos();
     }
 
     private void send(Attempt attempt) {
+        callWorker(attempt.nodeId, attempt.pages).whenComplete((response, failure) -> {
+            attempt.response = response;
+            attempt.failure = failure instanceof CompletionException ? failure.getCause() : failure;
+            attempt.endNanos = context.platform().getNanos();
+            if (response instanceof WorkerProtocol.Rows rows) {
+                admitPage(attempt, rows);
+            }
+            finishedAttempts.add(attempt);
+        });
+    }
+
+    /** Finds out whether suspected replicas have recovered. Nothing waits for their answers, which are discarded. */
+    private void probeSuspects(Page page) {
+        for (int nodeId : getReplicas(page)) {
+            if (!page.pendingNodeIds.contains(nodeId) && context.chooser().claimProbe(nodeId)) {
+                callWorker(nodeId, List.of(page));
+            }
+        }
+    }
+
+    private CompletableFuture<ReadResponse> callWorker(int nodeId, List<Page> requestedPages) {
         NodeAddress address = Objects.requireNonNull(
-                        context.topology().get().nodes().get(attempt.nodeId))
+                        context.topology().get().nodes().get(nodeId))
                 .address();
-        sender.send(address, attempt.pages.stream().map(page -> page.cursor).toList(), isBulk)
-                .whenComplete((response, failure) -> {
-                    attempt.response = response;
-                    attempt.failure = failure instanceof CompletionException ? failure.getCause() : failure;
-                    attempt.endNanos = context.platform().getNanos();
-                    if (response instanceof WorkerProtocol.Rows rows) {
-                        context.chooser().recordAnswer(attempt.nodeId, attempt.endNanos - attempt.startNanos);
-                        admitPage(attempt, rows);
+        long startNanos = context.platform().getNanos();
+        long hedgeDelayNanos = getHedgeDelayNanos();
+        return sender.send(
+                        address,
+                        requestedPages.stream().map(page -> page.cursor).toList(),
+                        isBulk)
+                .thenApply(response -> {
+                    if (response instanceof WorkerProtocol.Rows) {
+                        context.chooser()
+                                .recordAnswer(nodeId, context.platform().getNanos() - startNanos, hedgeDelayNanos);
                     }
-                    finishedAttempts.add(attempt);
+                    return response;
                 });
     }
 

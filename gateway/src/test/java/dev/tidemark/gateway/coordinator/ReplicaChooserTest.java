@@ -3,9 +3,12 @@ package dev.tidemark.gateway.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.transport.NodeAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,6 +35,52 @@ class ReplicaChooserTest {
     @Test
     void gatewaysOnOneHostUseEveryReplica() {
         assertThat(collectChoices(1, createTopology(_ -> "host"), Set.of())).containsExactlyInAnyOrder(7, 8, 9);
+    }
+
+    @Test
+    void aSilentReplicaIsOnlyProbedUntilItAnswersInTime() {
+        AtomicLong nowNanos = new AtomicLong();
+        ReplicaChooser chooser = new ReplicaChooser(8, createPlatform(nowNanos));
+        long hedgeDelayNanos = TimeUnit.MILLISECONDS.toNanos(400);
+        chooser.markSuspect(8);
+        assertThat(chooser.claimProbe(8)).isFalse();
+
+        nowNanos.set(100 * ReplicaChooser.PROBE_INTERVAL_NANOS);
+        assertThat(List.of(chooser.claimProbe(8), chooser.claimProbe(8), chooser.claimProbe(7)))
+                .containsExactly(true, false, false);
+        chooser.recordAnswer(8, hedgeDelayNanos, hedgeDelayNanos);
+        assertThat(chooser.chooseReplica(SEPARATE_HOSTS, REPLICAS, Set.of(), 0, true))
+                .isNotEqualTo(8);
+        assertThat(chooser.chooseReplica(SEPARATE_HOSTS, REPLICAS, Set.of(7, 9), 0, true))
+                .isEqualTo(8);
+
+        chooser.recordAnswer(8, hedgeDelayNanos - 1, hedgeDelayNanos);
+        assertThat(chooser.chooseReplica(SEPARATE_HOSTS, REPLICAS, Set.of(), 0, true))
+                .isEqualTo(8);
+    }
+
+    private static Platform createPlatform(AtomicLong nowNanos) {
+        return new Platform() {
+            @Override
+            public long getNanos() {
+                return nowNanos.get();
+            }
+
+            @Override
+            public void sleep(long nanos, Cancellation cancellation) {
+                nowNanos.addAndGet(nanos);
+            }
+
+            @Override
+            public long generateRandom() {
+                return 0;
+            }
+
+            @Override
+            public void runInBackground(Runnable task) {
+                task.run();
+            }
+        };
     }
 
     private static Set<Integer> collectChoices(int nodeId, Topology topology, Set<Integer> excludedNodeIds) {

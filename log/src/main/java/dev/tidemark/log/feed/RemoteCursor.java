@@ -179,7 +179,8 @@ final class RemoteCursor implements LogFeed.Cursor {
                 selector.avoidReplica(replica, nowNanos);
                 return null;
             }
-            if (selector.isProbeDue(replica, attempt.startNanos())) {
+            boolean isProbe = selector.isProbeDue(replica, attempt.startNanos());
+            if (isProbe) {
                 if (!response.entries().isEmpty() && nowNanos - attempt.startNanos() < HEDGE_DELAY_NANOS) {
                     selector.restoreReplica(replica);
                 } else {
@@ -187,6 +188,10 @@ final class RemoteCursor implements LogFeed.Cursor {
                 }
             }
             if (attempt.request().afterTimestamp() != position.afterTimestamp()) {
+                // After a change of leader every source has been silent, and delivers just after the new leader.
+                if (!isProbe && !response.entries().isEmpty()) {
+                    selector.recordLateDelivery(replica, nowNanos);
+                }
                 return replica.equals(source) ? prepareAttempt(replica) : null;
             }
             if (response.isTruncated()) {

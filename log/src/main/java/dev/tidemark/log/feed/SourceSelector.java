@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceSelector {
     static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+    static final long MAX_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final NodeAddress localAddress;
     private final int followerRotation;
@@ -54,6 +55,14 @@ final class SourceSelector {
     boolean isProbeDue(NodeAddress replica, long startNanos) {
         Long avoidedNanos = avoidanceStartNanos.get(replica);
         return avoidedNanos != null && startNanos - avoidedNanos > PROBE_INTERVAL_NANOS;
+    }
+
+    /** Notes that {@code replica} has delivered after another one. If it was only just avoided for that, it is restored. */
+    void recordLateDelivery(NodeAddress replica, long nowNanos) {
+        Long avoidedNanos = avoidanceStartNanos.get(replica);
+        if (avoidedNanos != null && nowNanos - avoidedNanos < MAX_LATENESS_NANOS) {
+            restoreReplica(replica);
+        }
     }
 
     void restoreReplica(NodeAddress replica) {

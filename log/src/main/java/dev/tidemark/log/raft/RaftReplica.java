@@ -71,8 +71,9 @@ final class RaftReplica implements AutoCloseable {
                 parts.truncationLimit(),
                 new CommitNotifier(transport),
                 parts.leaderMonitor());
-        rpcClient = new RaftRpcClient(transport, parts.gate(), parts.leaderMonitor());
-        rpcServer = new RaftRpcServer(node, parts.gate(), parts.leaderMonitor(), parts.truncationLimit());
+        PreVoteTieBreaker tieBreaker = new PreVoteTieBreaker();
+        rpcClient = new RaftRpcClient(transport, parts.gate(), parts.leaderMonitor(), tieBreaker);
+        rpcServer = new RaftRpcServer(node, parts.gate(), parts.leaderMonitor(), tieBreaker, parts.truncationLimit());
         confirmer = new LeadershipConfirmer(transport, stateMachine::findLeadership, this::reportTerm);
         commitTimer = createTimer("tidemark.log.commit", "Time from a proposal to its application on the leader");
     }

@@ -43,16 +43,18 @@ final class RaftRpcClient implements RpcClient {
     private final Transport transport;
     private final RejoinGate gate;
     private final LeaderMonitor leaderMonitor;
+    private final PreVoteTieBreaker tieBreaker;
     private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
     private final AtomicReference<EntryId> lastSentEntry = new AtomicReference<>(EntryId.ORIGIN);
     private final AtomicLong announcedCommitIndex = new AtomicLong();
 
     private record Peer(NodeAddress address, AtomicLong inFlightBytes) {}
 
-    RaftRpcClient(Transport transport, RejoinGate gate, LeaderMonitor leaderMonitor) {
+    RaftRpcClient(Transport transport, RejoinGate gate, LeaderMonitor leaderMonitor, PreVoteTieBreaker tieBreaker) {
         this.transport = transport;
         this.gate = gate;
         this.leaderMonitor = leaderMonitor;
+        this.tieBreaker = tieBreaker;
     }
 
     /** Returns the last entry that a follower may have acknowledged. The leader's own disk may not have it yet. */
@@ -78,6 +80,7 @@ final class RaftRpcClient implements RpcClient {
             when !gate.permitsVoteFor(RaftConversions.getLastEntry(vote)) ->
                 throw new RemotingException("this replica has not caught up since its restart");
             case RequestVoteRequest vote when !vote.getPreVote() -> leaderMonitor.recordElection();
+            case RequestVoteRequest preVote -> tieBreaker.recordRequest(preVote, System.nanoTime());
             default -> {}
         }
         // The acknowledgment of a follower that does not lag causes no disk access, so the I/O thread may handle it.

@@ -33,6 +33,7 @@ final class RaftRpcServer implements AutoCloseable {
     private final NodeImpl node;
     private final RejoinGate gate;
     private final LeaderMonitor leaderMonitor;
+    private final PreVoteTieBreaker tieBreaker;
     private final TruncationLimit truncationLimit;
     private final ExecutorService replicationExecutor = createExecutor("log-replication");
     private final ExecutorService controlExecutor = createExecutor("log-control");
@@ -41,10 +42,16 @@ final class RaftRpcServer implements AutoCloseable {
 
     private volatile EntryId lastReceivedEntry = EntryId.ORIGIN;
 
-    RaftRpcServer(NodeImpl node, RejoinGate gate, LeaderMonitor leaderMonitor, TruncationLimit truncationLimit) {
+    RaftRpcServer(
+            NodeImpl node,
+            RejoinGate gate,
+            LeaderMonitor leaderMonitor,
+            PreVoteTieBreaker tieBreaker,
+            TruncationLimit truncationLimit) {
         this.node = node;
         this.gate = gate;
         this.leaderMonitor = leaderMonitor;
+        this.tieBreaker = tieBreaker;
         this.truncationLimit = truncationLimit;
     }
 
@@ -157,7 +164,9 @@ final class RaftRpcServer implements AutoCloseable {
             return createError("the candidate may lack entries that the replica acknowledged before its restart");
         }
         if (request.getPreVote()) {
-            return node.handlePreVoteRequest(request);
+            return tieBreaker.refusesRequest(request, System.nanoTime())
+                    ? createError("the replica has sent an equal pre-vote, and has the lower address")
+                    : node.handlePreVoteRequest(request);
         }
         leaderMonitor.recordElection();
         return node.handleRequestVoteRequest(request);

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  */
 @SPI(priority = 1)
 public final class RaftTimers extends DefaultRaftTimerFactory {
-    private static final int CHECKS_PER_TIMEOUT = 6;
+    private static final int CHECKS_PER_TIMEOUT = 16;
 
     @Override
     public Timer createTimer(String name) {

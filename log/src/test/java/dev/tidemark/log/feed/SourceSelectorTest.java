@@ -43,6 +43,17 @@ class SourceSelectorTest {
         assertThat(selectSource(selector)).isEqualTo(FIRST);
     }
 
+    @Test
+    void restoresAFollowerOnlyIfItDeliversSoonAfterItWasAvoided() {
+        SourceSelector selector = new SourceSelector(WORKER, 0);
+        selector.avoidReplica(FIRST, 0);
+        selector.recordLateDelivery(FIRST, SourceSelector.MAX_LATENESS_NANOS);
+        assertThat(selectSource(selector)).isEqualTo(SECOND);
+        selector.avoidReplica(FIRST, 0);
+        selector.recordLateDelivery(FIRST, SourceSelector.MAX_LATENESS_NANOS - 1);
+        assertThat(selectSource(selector)).isEqualTo(FIRST);
+    }
+
     private static NodeAddress selectSource(SourceSelector selector) {
         return selector.selectSource(REPLICAS, LEADER, LEADER);
     }

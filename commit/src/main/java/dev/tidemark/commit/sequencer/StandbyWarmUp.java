@@ -1,0 +1,144 @@
+package dev.tidemark.commit.sequencer;
+
+import dev.tidemark.commit.change.PlanDigest;
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.Program;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Transport;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the sequencer's code loaded and compiled on the log's followers, because a new leader that first interprets it serves slowly for
+ * most of a second. The leader sends them a sample of its commit requests. They order each in a sequencer of its own, whose entries are discarded.
+ */
+final class StandbyWarmUp {
+    /** The response says whether the follower has ordered enough samples. */
+    private static final Endpoint<CommitRequest, Boolean> ENDPOINT = Endpoint.of(
+                    "sequencer.warm-up", Lane.INTERACTIVE, CommitRequest.class, Boolean.class)
+            .withCompression();
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(StandbyWarmUp.class);
+    private static final int WARM_SAMPLE_COUNT = 3_000;
+    private static final long COLD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long WARM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long CALL_TIMEOUT_MILLIS = 1_000;
+    private static final long TAIL_BYTES = 256 << 10;
+
+    /** The tail starts this long before a sample's read, so that it covers the time of its request id. */
+    private static final long TAIL_LEAD_MICROS = 1_000_000;
+
+    private final Transport transport;
+    private final Counter sampleCounter;
+    private final SequencerMetrics unexportedMetrics = SequencerMetrics.register(new SimpleMeterRegistry());
+    private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
+    private final AtomicReference<@Nullable CommitRequest> pendingSample = new AtomicReference<>();
+
+    StandbyWarmUp(Transport transport, MeterRegistry registry) {
+        this.transport = transport;
+        sampleCounter = registry.counter("tidemark.sequencer.warm.up.samples");
+    }
+
+    /** Accepts samples from the leader, and calls {@code listener} when one waits for {@link #orderPendingSample}. */
+    void start(Runnable listener) {
+        transport.register(ENDPOINT, sample -> {
+            pendingSample.set(sample);
+            listener.run();
+            return CompletableFuture.completedFuture(sampleCounter.count() >= WARM_SAMPLE_COUNT);
+        });
+    }
+
+    /** Sends {@code request} to the followers if a sample is due. Any thread of the leader may call this. */
+    void offerSample(CommitRequest request, Topology topology, Sequencer sequencer) {
+        long dueNanos = nextSampleNanos.get();
+        long nowNanos = System.nanoTime();
+        if (nowNanos - dueNanos < 0
+                || request.stage() != null
+                || request.newCatalog() != null
+                || !nextSampleNanos.compareAndSet(dueNanos, nowNanos + WARM_INTERVAL_NANOS)) {
+            return;
+        }
+        CommitRequest sample = copyRequest(request, collectPlans(request, sequencer), request.transactions());
+        for (Topology.Node node : topology.listNodes(Topology.Role.LOG)) {
+            if (!node.address().equals(transport.getLocalAddress())) {
+                transport
+                        .call(node.address(), ENDPOINT, sample, CALL_TIMEOUT_MILLIS)
+                        .thenAccept(isWarm -> {
+                            if (!isWarm) {
+                                nextSampleNanos.compareAndSet(
+                                        nowNanos + WARM_INTERVAL_NANOS, nowNanos + COLD_INTERVAL_NANOS);
+                            }
+                        });
+            }
+        }
+    }
+
+    /** Orders the latest sample, if there is one. Only the sequencer thread may call this, while it does not lead. */
+    void orderPendingSample(ClusterState state) {
+        CommitRequest sample = pendingSample.getAndSet(null);
+        if (sample != null && state.topology().getPartitionCount() > 0) {
+            try {
+                orderSample(sample, state, unexportedMetrics);
+            } catch (RuntimeException e) {
+                // No state depends on a sample, and one request must not be able to stop all followers.
+                LOGGER.warn("cannot order a sample of the leader's commit requests", e);
+            }
+            sampleCounter.increment();
+        }
+    }
+
+    /** Orders {@code sample}, and then folds a copy of it, which conflicts with its changes and commits nothing. */
+    static void orderSample(CommitRequest sample, ClusterState state, SequencerMetrics metrics) {
+        Sequencer sequencer = new Sequencer(
+                state.applyEntry(Math.max(0, sample.readTimestamp() - TAIL_LEAD_MICROS), Bytes.EMPTY),
+                sample.readTimestamp(),
+                TAIL_BYTES,
+                SequencerClock.SYSTEM,
+                metrics);
+        sequencer.submitRequest(sample, new CompletableFuture<>());
+        sequencer.submitRequest(copyRequest(sample, Map.of(), List.of()), new CompletableFuture<>());
+        sequencer.pollBatch();
+    }
+
+    private static Map<PlanDigest, Bytes> collectPlans(CommitRequest request, Sequencer sequencer) {
+        Map<PlanDigest, Bytes> plans = new HashMap<>(request.plans());
+        for (CommitRequest.StatementRequest statement : request.statements()) {
+            if (statement.program() != null) {
+                plans.computeIfAbsent(Program.decode(statement.program()).plan(), sequencer::findEncodedPlan);
+            }
+        }
+        return plans;
+    }
+
+    private static CommitRequest copyRequest(
+            CommitRequest request, Map<PlanDigest, Bytes> plans, List<CommitRequest.TransactionEnd> transactions) {
+        return new CommitRequest(
+                request.readTimestamp(),
+                request.catalogVersion(),
+                request.arrivalTimestamp(),
+                request.reads(),
+                request.statements(),
+                plans,
+                request.error(),
+                transactions,
+                null,
+                null,
+                null,
+                null);
+    }
+}

@@ -1,0 +1,23 @@
+package dev.tidemark.commit.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.protocol.CommitRequest;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import org.junit.jupiter.api.Test;
+
+class StandbyWarmUpTest {
+    @Test
+    void aSampleThatTheFollowerHasAppliedIsOrderedAndThenConflictsWithItself() {
+        SequencerFixture log = new SequencerFixture();
+        CommitRequest sample =
+                log.draftInsert(1).withRead(SequencerFixture.selectKey(1)).buildRequest();
+        log.submit(sample);
+        SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
+
+        StandbyWarmUp.orderSample(sample, log.getState(), metrics);
+
+        assertThat(metrics.transactions().count()).isEqualTo(1);
+        assertThat(metrics.mismatches().count()).isEqualTo(1);
+    }
+}
