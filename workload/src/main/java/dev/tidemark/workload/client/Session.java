@@ -72,6 +72,8 @@ public final class Session implements AutoCloseable {
         properties.putAll(url.credentials());
         properties.setProperty("ApplicationName", "tidemark-workload");
         properties.setProperty("prepareThreshold", "2");
+        properties.setProperty("tcpKeepAlive", "true");
+        properties.setProperty("socketFactory", KeepAliveSocketFactory.class.getName());
         properties.setProperty("connectTimeout", String.valueOf(CONNECT_TIMEOUT_SECONDS));
         properties.setProperty("socketTimeout", String.valueOf(Math.min(socketTimeout.toSeconds(), 10)));
         Connection opened = DriverManager.getConnection(
