@@ -37,7 +37,7 @@ record JdbcDriver(Database database, Trial trial, Violations violations) {
                     while (System.nanoTime() < endNanos && !tasks.hasFailed()) {
                         Sql request = generator.createRequest();
                         long sendNanos = System.nanoTime();
-                        sendRequest(client, request);
+                        sendRequest(client, request, generator.getLastValue());
                         long nowNanos = System.nanoTime();
                         requestCount.increment();
                         if (nowNanos >= startNanos && nowNanos < endNanos) {
@@ -53,12 +53,17 @@ record JdbcDriver(Database database, Trial trial, Violations violations) {
                 LatencySummary.summarize(latencies, trial.duration().toMillis() / 1e3));
     }
 
-    private void sendRequest(RetryingClient client, Sql request) throws SQLException {
+    private void sendRequest(RetryingClient client, Sql request, long lastParameter) throws SQLException {
         List<StatementResult> results =
                 client.sendWithoutRequestId(request, trial.benchmark() != Microbenchmark.SPLIT_PIPELINE);
         for (StatementResult result : results) {
             violations.checkEquals(
                     "row_count", trial.benchmark(), trial.benchmark().rowsPerStatement, result.rowCount());
+            for (List<?> row : result.rows()) {
+                if (!row.getLast().equals(MicroRunner.LABEL_PREFIX + lastParameter)) {
+                    violations.report("label", "a read of counter %d returned %s", lastParameter, row);
+                }
+            }
         }
     }
 }

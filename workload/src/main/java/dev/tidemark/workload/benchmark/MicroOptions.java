@@ -30,6 +30,12 @@ final class MicroOptions {
     @Option(names = "--rows", description = "Rows of the table that is updated and read (default: ${DEFAULT-VALUE}).")
     int rowCount = 10_000_000;
 
+    @Option(
+            names = "--counter-table",
+            paramLabel = "NAME",
+            description = "The name of that table. Concurrent runs need one each (default: ${DEFAULT-VALUE}).")
+    String counterTable = "micro_counters";
+
     @Mixin
     TimingOptions timing = new TimingOptions();
 
@@ -42,6 +48,10 @@ final class MicroOptions {
 
     void validateRanges(List<Integer> sessionCounts) {
         checkArgument(rowCount >= 1000, "--rows must be at least 1000, but is %s", rowCount);
+        checkArgument(
+                counterTable.matches("micro_[a-z0-9_]+") && !counterTable.startsWith("micro_events"),
+                "--counter-table must match micro_[a-z0-9_]+ and not start with micro_events, but is %s",
+                counterTable);
         timing.validateRanges(sessionCounts);
     }
 
@@ -52,6 +62,14 @@ final class MicroOptions {
     }
 
     Trial createTrial(Microbenchmark benchmark, ClientKind client, int sessionCount, long seed) {
-        return new Trial(benchmark, client, sessionCount, rowCount, timing.getWarmup(), timing.getDuration(), seed);
+        return new Trial(
+                benchmark,
+                client,
+                sessionCount,
+                counterTable,
+                rowCount,
+                timing.getWarmup(),
+                timing.getDuration(),
+                seed);
     }
 }

@@ -15,6 +15,9 @@ import java.util.Locale;
 
 /** Runs and verifies microbenchmarks on one database. */
 record MicroRunner(Database database, MicroOptions options, Violations violations) {
+    /** The label of a counter is this and its id. */
+    static final String LABEL_PREFIX = "counter-";
+
     private static final CountView EVENTS_BY_DEPOT = new CountView("micro_events_by_depot", "micro_events", "depot_id");
     private static final int LOAD_SESSION_COUNT = 8;
     private static final int LOAD_CHUNK_ROW_COUNT = 5000;
@@ -39,24 +42,26 @@ record MicroRunner(Database database, MicroOptions options, Violations violation
     /** Loads the counters, unless an earlier run left the same number of them. */
     void loadCounters() throws SQLException {
         try (RetryingClient client = database.openBulkClient()) {
-            String createTable =
-                    "CREATE TABLE IF NOT EXISTS micro_counters (id bigint PRIMARY KEY, total bigint NOT NULL, label text NOT NULL)"
-                            + (database.getDialect() == Dialect.POSTGRESQL ? " WITH (fillfactor = 90)" : "");
+            String createTable = "CREATE TABLE IF NOT EXISTS " + options.counterTable
+                    + " (id bigint PRIMARY KEY, total bigint NOT NULL, label text NOT NULL)"
+                    + (database.getDialect() == Dialect.POSTGRESQL ? " WITH (fillfactor = 90)" : "");
             client.executeAll(List.of(createTable));
-            if (client.read(Sql.of("SELECT count(*) FROM micro_counters")).getLong(0) != options.rowCount) {
-                client.executeAll(List.of("DROP TABLE micro_counters", createTable));
+            if (client.read(Sql.of("SELECT count(*) FROM " + options.counterTable))
+                            .getLong(0)
+                    != options.rowCount) {
+                client.executeAll(List.of("DROP TABLE " + options.counterTable, createTable));
                 new ParallelCopy(database, LOAD_SESSION_COUNT, LOAD_CHUNK_ROW_COUNT)
                         .loadRows(
-                                "micro_counters",
+                                options.counterTable,
                                 options.rowCount,
                                 (output, id) -> output.append(id)
-                                        .append("\t0\tcounter-")
+                                        .append("\t0\t" + LABEL_PREFIX)
                                         .append(id)
                                         .append('\n'),
                                 _ -> {});
                 client.executeAll(
                         database.getDialect() == Dialect.POSTGRESQL
-                                ? List.of("VACUUM ANALYZE micro_counters")
+                                ? List.of("VACUUM ANALYZE " + options.counterTable)
                                 : List.of());
             }
         }
@@ -106,11 +111,11 @@ record MicroRunner(Database database, MicroOptions options, Violations violation
         client.executeAll(withView ? EVENTS_BY_DEPOT.getCreateStatements(database.getDialect()) : List.of());
     }
 
-    private static long readTotal(RetryingClient client, Microbenchmark benchmark) throws SQLException {
+    private long readTotal(RetryingClient client, Microbenchmark benchmark) throws SQLException {
         return client.read(Sql.of(
                         benchmark.effect == Microbenchmark.Effect.INSERT
                                 ? "SELECT count(*) FROM micro_events"
-                                : "SELECT sum(total) FROM micro_counters"))
+                                : "SELECT sum(total) FROM " + options.counterTable))
                 .getLong(0);
     }
 }

@@ -38,11 +38,11 @@ enum Microbenchmark {
         this.parameters = List.of(parameters);
     }
 
-    String getStatementText() {
+    String getStatementText(String counterTable) {
         return switch (effect) {
-            case INCREMENT -> "UPDATE micro_counters SET total = total + 1 WHERE id = ?";
+            case INCREMENT -> "UPDATE " + counterTable + " SET total = total + 1 WHERE id = ?";
             case INSERT -> "INSERT INTO micro_events VALUES " + Sql.repeatRow("(?, ?, 'scanned')", rowsPerStatement);
-            case NONE -> "SELECT total, label FROM micro_counters WHERE id = ?";
+            case NONE -> "SELECT total, label FROM " + counterTable + " WHERE id = ?";
         };
     }
 

@@ -103,7 +103,7 @@ record PgbenchDriver(Path pgbench, ClusterUrl url, Dialect dialect, Trial trial)
         StringBuilder script = new StringBuilder("\\set sequence :sequence + " + benchmark.statementCount + "\n");
         List<String> statements = new ArrayList<>();
         for (int index = 0; index < benchmark.statementCount; index++) {
-            String statement = benchmark.getStatementText();
+            String statement = benchmark.getStatementText(trial.counterTable());
             for (Parameter parameter : benchmark.parameters) {
                 String variable = parameter.name() + index;
                 script.append("\\set ")

@@ -15,6 +15,7 @@ final class RequestGenerator {
     private final ZipfKeys zipfKeys;
     private final String text;
     private long sequence;
+    private long lastValue;
 
     RequestGenerator(Trial trial, int sessionIndex, RandomGenerator random) {
         this.trial = trial;
@@ -23,7 +24,7 @@ final class RequestGenerator {
         text = String.join(
                 "; ",
                 Collections.nCopies(
-                        trial.benchmark().statementCount, trial.benchmark().getStatementText()));
+                        trial.benchmark().statementCount, trial.benchmark().getStatementText(trial.counterTable())));
         sequence = sessionIndex * Parameter.SEQUENCE_STRIDE;
     }
 
@@ -32,11 +33,17 @@ final class RequestGenerator {
         List<@Nullable Object> values = new ArrayList<>();
         for (int row = 0; row < benchmark.statementCount * benchmark.rowsPerStatement; row++) {
             for (Parameter parameter : benchmark.parameters) {
-                values.add(drawValue(parameter, row / benchmark.rowsPerStatement));
+                lastValue = drawValue(parameter, row / benchmark.rowsPerStatement);
+                values.add(lastValue);
             }
         }
         Sql request = new Sql(text, values);
         return trial.client() == ClientKind.JDBC_LITERAL ? request.inlineParameters() : request;
+    }
+
+    /** Returns the last parameter of the last request. */
+    long getLastValue() {
+        return lastValue;
     }
 
     private long drawValue(Parameter parameter, int statementIndex) {

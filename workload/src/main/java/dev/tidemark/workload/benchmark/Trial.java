@@ -3,11 +3,12 @@ package dev.tidemark.workload.benchmark;
 import dev.tidemark.workload.load.LatencySummary;
 import java.time.Duration;
 
-/** The settings of one microbenchmark run on {@code rowCount} counters. */
+/** The settings of one microbenchmark run on the {@code rowCount} rows of {@code counterTable}. */
 record Trial(
         Microbenchmark benchmark,
         ClientKind client,
         int sessionCount,
+        String counterTable,
         int rowCount,
         Duration warmup,
         Duration duration,
