@@ -4,49 +4,41 @@ import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.client.StatementResult;
-import dev.tidemark.workload.load.CarrierLimit;
+import dev.tidemark.workload.load.ArrivalSchedule;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.LatencySummary;
-import dev.tidemark.workload.load.TaskGroup;
+import dev.tidemark.workload.load.TimedRun;
 import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
-/** Runs a trial with one virtual thread and one JDBC connection per session. */
+/** Runs a trial with one thread and one JDBC connection per session. */
 record JdbcDriver(Database database, Trial trial, Violations violations) {
     Trial.Measurement measureTrial() throws SQLException {
         Histogram latencies = new ConcurrentHistogram(2);
         LongAdder requestCount = new LongAdder();
         SplittableRandom seeds = new SplittableRandom(trial.seed());
-        try (ClientPool pool = new ClientPool(database, Database.BULK_TIMEOUT);
-                CarrierLimit _ = CarrierLimit.ofCoreFraction(0.375)) {
+        try (ClientPool pool = new ClientPool(database, Database.BULK_TIMEOUT)) {
             List<RetryingClient> clients =
                     pool.openClients(trial.sessionCount(), trial.benchmark() == Microbenchmark.ATOMIC_BATCH);
-            long startNanos = System.nanoTime() + trial.warmup().toNanos();
-            long endNanos = startNanos + trial.duration().toNanos();
-            TaskGroup tasks = new TaskGroup();
+            TimedRun run = new TimedRun(trial.warmup(), trial.duration());
             for (int index = 0; index < clients.size(); index++) {
                 RetryingClient client = clients.get(index);
-                RequestGenerator generator = new RequestGenerator(trial, index, seeds.split());
-                tasks.startTask(() -> {
-                    while (System.nanoTime() < endNanos && !tasks.hasFailed()) {
-                        Sql request = generator.createRequest();
-                        long sendNanos = System.nanoTime();
+                SplittableRandom random = seeds.split();
+                RequestGenerator generator = new RequestGenerator(trial, index, random);
+                run.startSession(ArrivalSchedule.CLOSED_LOOP, random, latencies, () -> {
+                    Sql request = generator.createRequest();
+                    return () -> {
                         sendRequest(client, request, generator.getLastValue());
-                        long nowNanos = System.nanoTime();
                         requestCount.increment();
-                        if (nowNanos >= startNanos && nowNanos < endNanos) {
-                            latencies.recordValue(TimeUnit.NANOSECONDS.toMicros(nowNanos - sendNanos));
-                        }
-                    }
+                    };
                 });
             }
-            tasks.awaitTasks();
+            run.awaitSessions();
         }
         return new Trial.Measurement(
                 requestCount.sum(),

@@ -6,10 +6,9 @@ import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.load.ArrivalSchedule;
-import dev.tidemark.workload.load.CarrierLimit;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.LatencySummary;
-import dev.tidemark.workload.load.TaskGroup;
+import dev.tidemark.workload.load.TimedRun;
 import dev.tidemark.workload.load.TimingOptions;
 import dev.tidemark.workload.load.Violations;
 import dev.tidemark.workload.load.ZipfKeys;
@@ -18,12 +17,9 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /** Runs and verifies mixes of shapes on one database. */
 public record DispatchRunner(Database database, DispatchOptions options, TimingOptions timing, Violations violations) {
@@ -76,8 +72,7 @@ public record DispatchRunner(Database database, DispatchOptions options, TimingO
                 .toList();
         boolean isSerializable = mix.shapes().stream().anyMatch(Shape::needsSerializable);
         try (RetryingClient client = database.openBulkClient();
-                ClientPool pool = new ClientPool(database, Database.BULK_TIMEOUT);
-                CarrierLimit _ = CarrierLimit.ofCoreFraction(0.375)) {
+                ClientPool pool = new ClientPool(database, Database.BULK_TIMEOUT)) {
             long changesBefore = DispatchSchema.countChanges(client);
             List<RetryingClient> clients = openClients(pool, sessionCount, isSerializable);
             List<RetryingClient> probeClients = openClients(pool, PROBE_SESSION_COUNT, false);
@@ -86,10 +81,12 @@ public record DispatchRunner(Database database, DispatchOptions options, TimingO
             List<RetryingClient> inputClients = openClients(pool, inputSessionCount, isSerializable);
             Run run = new Run(seed);
             Histogram latencies = run.startSessions(
-                    clients, mix.shapes(), options.rate == 0 ? null : run.createSchedule(options.rate));
+                    clients,
+                    mix.shapes(),
+                    options.rate == 0 ? ArrivalSchedule.CLOSED_LOOP : run.createSchedule(options.rate));
             Histogram probes = run.startSessions(probeClients, List.of(Shape.PROBE), run.createSchedule(PROBE_RATE));
             Histogram inputs = run.startSessions(inputClients, inputWriters, run.createSchedule(options.inputRate));
-            run.tasks.awaitTasks();
+            run.sessions.awaitSessions();
             violations.checkEquals(
                     "total", mix.name(), changesBefore + run.changeCount.sum(), DispatchSchema.countChanges(client));
             double seconds = timing.durationSeconds;
@@ -117,9 +114,7 @@ public record DispatchRunner(Database database, DispatchOptions options, TimingO
     /** The sessions of one run. */
     private final class Run {
         private final long originNanos = System.nanoTime();
-        private final long startNanos = originNanos + timing.getWarmup().toNanos();
-        private final long endNanos = startNanos + timing.getDuration().toNanos();
-        private final TaskGroup tasks = new TaskGroup();
+        private final TimedRun sessions = new TimedRun(timing.getWarmup(), timing.getDuration());
         private final LongAdder changeCount = new LongAdder();
         private final SplittableRandom seeds;
 
@@ -131,25 +126,16 @@ public record DispatchRunner(Database database, DispatchOptions options, TimingO
             return ArrivalSchedule.createPoisson(originNanos, ratePerSecond);
         }
 
-        /** Returns the latencies of the statements that end in the measured time. A null schedule is a closed loop. */
-        Histogram startSessions(List<RetryingClient> clients, List<Shape> shapes, @Nullable ArrivalSchedule schedule) {
+        /** Returns the latencies of the statements that end in the measured time. */
+        Histogram startSessions(List<RetryingClient> clients, List<Shape> shapes, ArrivalSchedule schedule) {
             Histogram latencies = new ConcurrentHistogram(2);
             for (RetryingClient client : clients) {
                 SplittableRandom random = seeds.split();
                 ZipfKeys yards = new ZipfKeys(random, options.getYardCount());
-                tasks.startTask(() -> {
-                    while (System.nanoTime() < endNanos && !tasks.hasFailed()) {
-                        long sendNanos = schedule == null ? System.nanoTime() : schedule.claimArrivalNanos(random);
-                        while (System.nanoTime() < sendNanos) {
-                            LockSupport.parkNanos(sendNanos - System.nanoTime());
-                        }
-                        Shape shape = shapes.get(random.nextInt(shapes.size()));
-                        sendStatement(client, shape, new DispatchKeys(yards.drawKey() - 1, random));
-                        long nowNanos = System.nanoTime();
-                        if (nowNanos >= startNanos && nowNanos < endNanos) {
-                            latencies.recordValue(TimeUnit.NANOSECONDS.toMicros(nowNanos - sendNanos));
-                        }
-                    }
+                sessions.startSession(schedule, random, latencies, () -> {
+                    Shape shape = shapes.get(random.nextInt(shapes.size()));
+                    DispatchKeys keys = new DispatchKeys(yards.drawKey() - 1, random);
+                    return () -> sendStatement(client, shape, keys);
                 });
             }
             return latencies;

@@ -6,7 +6,6 @@ import dev.tidemark.workload.client.Dialect;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.load.ArrivalSchedule;
-import dev.tidemark.workload.load.CarrierLimit;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.CommonOptions;
 import dev.tidemark.workload.load.UrlOption;
@@ -83,10 +82,7 @@ public final class RunFreightCommand implements Callable<Integer> {
             OpenLoop load = new OpenLoop(recorder, violations);
             long unsentCount;
             double generatorCores;
-            double requestRate =
-                    options.getCorrectionRate() * (1 + options.readsPerCorrection) + options.getIngestRate() / 10;
-            try (CarrierLimit _ = CarrierLimit.ofRequestRate(requestRate / share.count());
-                    ExecutorService announcer = Executors.newSingleThreadExecutor();
+            try (ExecutorService announcer = Executors.newSingleThreadExecutor();
                     ProgressReporter progress = new ProgressReporter(
                             recorder, database.getCounters(), violations, options.latencyCsvFile)) {
                 progress.startReporting();

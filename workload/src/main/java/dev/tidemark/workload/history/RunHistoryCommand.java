@@ -13,7 +13,6 @@ import dev.tidemark.workload.fault.FaultKind;
 import dev.tidemark.workload.fault.FaultResult;
 import dev.tidemark.workload.fault.FaultRunner;
 import dev.tidemark.workload.fault.FaultyCluster;
-import dev.tidemark.workload.load.CarrierLimit;
 import dev.tidemark.workload.load.CommonOptions;
 import dev.tidemark.workload.load.TaskGroup;
 import dev.tidemark.workload.load.UrlOption;
@@ -161,8 +160,7 @@ public final class RunHistoryCommand implements Callable<Integer> {
         HistoryRun run = HistoryRun.createRun(database, options);
         try (HistoryChecker checker = new HistoryChecker(run.violations());
                 Writer output = historyFile == null ? null : Files.newBufferedWriter(historyFile);
-                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-                CarrierLimit _ = CarrierLimit.ofRequestRate(3 * ratePerSecond)) {
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             timer.scheduleAtFixedRate(
                     () -> System.err.printf(
                             Locale.ROOT,
@@ -173,7 +171,7 @@ public final class RunHistoryCommand implements Callable<Integer> {
                     PROGRESS_INTERVAL_SECONDS,
                     TimeUnit.SECONDS);
             TaskGroup replay = new TaskGroup();
-            replay.startCpuBoundTask(() -> run.recorder().runReplay(checker, output));
+            replay.startTask(() -> run.recorder().runReplay(checker, output));
             List<FaultResult> faults;
             try {
                 faults = generateHistory(run, cluster);

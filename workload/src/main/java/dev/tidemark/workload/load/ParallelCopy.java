@@ -23,7 +23,7 @@ public record ParallelCopy(Database database, int sessionCount, int chunkRowCoun
         AtomicLong loadedCount = new AtomicLong();
         TaskGroup tasks = new TaskGroup();
         for (int index = 0; index < sessionCount; index++) {
-            tasks.startCpuBoundTask(() -> {
+            tasks.startTask(() -> {
                 try (RetryingClient client = database.openBulkClient()) {
                     StringBuilder text = new StringBuilder();
                     long firstId;

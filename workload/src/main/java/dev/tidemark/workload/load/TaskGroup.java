@@ -18,18 +18,12 @@ public final class TaskGroup {
         void run() throws Exception;
     }
 
-    /** Starts a task that mostly waits, on a virtual thread. */
+    /**
+     * Starts a task on a platform thread. The kernel wakes that directly for a timer or a socket, while a virtual thread would
+     * need a second wake-up and then queue behind others, which counts as the server's latency.
+     */
     public void startTask(Task task) {
-        startThread(Thread.ofVirtual(), task);
-    }
-
-    /** Starts a task that would occupy a carrier thread and so delay the virtual threads. */
-    public void startCpuBoundTask(Task task) {
-        startThread(Thread.ofPlatform().daemon(), task);
-    }
-
-    private void startThread(Thread.Builder builder, Task task) {
-        threads.add(builder.start(() -> {
+        threads.add(Thread.ofPlatform().name("task").daemon().start(() -> {
             try {
                 task.run();
             } catch (Throwable e) {
