@@ -51,6 +51,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
         NodeConfig config = NodeConfig.parse(settings);
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
+        HugePages.startCollapsing();
         Node node = new Node(config);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
         new CountDownLatch(1).await();

@@ -2,9 +2,7 @@ package dev.tidemark.worker.partition;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
+import dev.tidemark.core.NativeFunction;
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,37 +22,24 @@ public final class BulkThreads {
     /** On Linux this id selects the calling thread; elsewhere it would select the whole process. */
     private static final int CALLING_THREAD_ID = 0;
 
+    private static final NativeFunction GET_PRIORITY = new NativeFunction("getpriority", JAVA_INT, JAVA_INT);
+    private static final NativeFunction SET_PRIORITY = new NativeFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+
     private BulkThreads() {}
 
     public static ThreadFactory createFactory(String namePrefix) {
         ThreadFactory factory = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
         return task -> factory.newThread(() -> {
-            if ("Linux".equals(System.getProperty("os.name"))) {
-                lowerPriority();
-            }
+            lowerPriority();
             task.run();
         });
     }
 
     private static void lowerPriority() {
-        try {
-            int processId = (int) ProcessHandle.current().pid();
-            int processNice = (int) findFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT))
-                    .invokeExact(PRIO_PROCESS, processId);
-            int result =
-                    (int) findFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
-                            .invokeExact(PRIO_PROCESS, CALLING_THREAD_ID, processNice + NICE_INCREMENT);
-            if (result != 0) {
-                LOGGER.debug("setpriority failed, so this thread keeps its priority");
-            }
-        } catch (Throwable e) {
-            LOGGER.warn("cannot call setpriority, so this thread keeps its priority", e);
+        int processNice =
+                GET_PRIORITY.invoke(PRIO_PROCESS, (int) ProcessHandle.current().pid());
+        if (SET_PRIORITY.invoke(PRIO_PROCESS, CALLING_THREAD_ID, processNice + NICE_INCREMENT) != 0) {
+            LOGGER.debug("setpriority failed, so this thread keeps its priority");
         }
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }
 }
