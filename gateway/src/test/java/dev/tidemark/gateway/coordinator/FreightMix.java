@@ -46,6 +46,10 @@ final class FreightMix {
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
     private static final String SET_DOCK = "UPDATE shipments SET dock = $1, version = version + 1 WHERE id = $2";
     private static final int INGEST_BATCH_SIZE = 200;
+
+    /** Ten seconds before the recording starts. The ids are timed, as those of the workload are. */
+    private static final long ID_TIME_MILLIS = 1_799_999_990_000L;
+
     private static final double ZIPF_POWER = 1 - 0.99;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -180,7 +184,7 @@ final class FreightMix {
     }
 
     private TransactionId createId(int number) {
-        return new TransactionId.Request("3f9k2m1xq7w5p-" + requestCount + (number == 1 ? "" : "/" + number));
+        return TransactionId.Request.createNumbered("timed:" + ID_TIME_MILLIS + ":3f9k2m1x-" + requestCount, number);
     }
 
     private List<Step> createSingleStep(String sql, Object... parameters) {

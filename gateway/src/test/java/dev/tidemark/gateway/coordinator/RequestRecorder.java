@@ -39,10 +39,9 @@ import java.util.function.Function;
 
 /**
  * Runs {@link FreightMix} through the real coordinator and sequencer on one thread, in simulated time, and records the encoded
- * requests. Each statement is evaluated {@link #LAG_MILLIS} before it is ordered, so it conflicts as it would in a cluster.
+ * requests. Each statement is evaluated {@link #lagMillis} before it is ordered, so it conflicts as it would in a cluster.
  */
 final class RequestRecorder implements Transport, LeaderCaller {
-    private static final int LAG_MILLIS = 15;
     private static final int PARTITION_COUNT = 48;
     private static final long MAX_TAIL_BYTES = 128 << 20;
     private static final NodeAddress ADDRESS = new NodeAddress("worker", 1);
@@ -68,9 +67,11 @@ final class RequestRecorder implements Transport, LeaderCaller {
     private final Sequencer sequencer = createSequencer(SequencerMetrics.register(new SimpleMeterRegistry()));
     private final List<List<byte[]>> requestsByMillisecond = new ArrayList<>();
     private final List<Long> timestampsByMillisecond = new ArrayList<>();
+    private final int lagMillis;
 
     /** Records {@code durationMillis} of the commits of {@code kinds}, each at its rate. */
-    RequestRecorder(Set<FreightMix.Kind> kinds, int durationMillis) {
+    RequestRecorder(Set<FreightMix.Kind> kinds, int durationMillis, int lagMillis) {
+        this.lagMillis = lagMillis;
         FreightMix mix = new FreightMix();
         Random random = new Random(1);
         for (long millis = 0; millis < durationMillis; millis++) {
@@ -164,7 +165,7 @@ final class RequestRecorder implements Transport, LeaderCaller {
     }
 
     private long getLaggingTimestamp() {
-        return timestampsByMillisecond.get(Math.max(0, timestampsByMillisecond.size() - 1 - LAG_MILLIS));
+        return timestampsByMillisecond.get(Math.max(0, timestampsByMillisecond.size() - 1 - lagMillis));
     }
 
     private static ClusterState createState() {

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * Measures the CPU time of the thread that orders requests. Another thread decodes the recorded requests, as the network does, so
  * they are not in the ordering thread's cache. {@code journal/sequencer-throughput.md} has the command line.
  *
- * <p>Arguments: the simulated milliseconds, the number of replays, and optionally the {@link FreightMix.Kind}s to run instead of
+ * <p>Arguments: the simulated milliseconds, the number of replays, the age of the snapshots in milliseconds, and optionally the {@link FreightMix.Kind}s to run instead of
  * the freight mix.
  */
 final class SequencerBenchmark {
@@ -37,9 +37,9 @@ final class SequencerBenchmark {
     static void main(String[] arguments) throws InterruptedException {
         int durationMillis = Integer.parseInt(arguments[0]);
         Set<FreightMix.Kind> kinds = EnumSet.noneOf(FreightMix.Kind.class);
-        Arrays.stream(arguments).skip(2).map(FreightMix.Kind::valueOf).forEach(kinds::add);
+        Arrays.stream(arguments).skip(3).map(FreightMix.Kind::valueOf).forEach(kinds::add);
         RequestRecorder recorder =
-                new RequestRecorder(kinds.isEmpty() ? FreightMix.Kind.FREIGHT : kinds, durationMillis);
+                new RequestRecorder(kinds.isEmpty() ? FreightMix.Kind.FREIGHT : kinds, durationMillis, Integer.parseInt(arguments[2]));
         long requestBytes = recorder.getRequestsByMillisecond().stream()
                 .flatMap(List::stream)
                 .mapToLong(request -> request.length)
