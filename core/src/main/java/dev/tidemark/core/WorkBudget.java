@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkBudget {
     private static final ScopedValue<WorkBudget> CURRENT = ScopedValue.newInstance();
 
+    private final long initialSteps;
     private long remainingSteps;
 
     /** Ends work that has used up its budget. It is no {@link SqlException}, so it never becomes the result of a statement. */
@@ -20,6 +21,7 @@ public final class WorkBudget {
     }
 
     public WorkBudget(long stepCount) {
+        initialSteps = stepCount;
         remainingSteps = stepCount;
     }
 
@@ -38,6 +40,10 @@ public final class WorkBudget {
     /** Calls {@code work} with this as the active budget. */
     public <T extends @Nullable Object> T run(Supplier<T> work) {
         return ScopedValue.where(CURRENT, this).call(work::get);
+    }
+
+    public long getChargedSteps() {
+        return initialSteps - remainingSteps;
     }
 
     /** Throws {@link ExhaustedException} if fewer than {@code stepCount} steps remain. */

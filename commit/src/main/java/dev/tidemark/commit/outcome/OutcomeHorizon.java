@@ -40,7 +40,7 @@ public record OutcomeHorizon(long purgeTimestamp, long expiryTimestamp, long res
 
     /** Returns the time from which the absence of an outcome proves that a transaction with an id like {@code id} did not commit. */
     public long getRetainedSince(TransactionId id) {
-        return id.isPermanent() ? purgeTimestamp : Math.max(expiryTimestamp, restoreTimestamp);
+        return id.isPermanent() ? purgeTimestamp : getTimedRetentionStart();
     }
 
     /** Returns whether {@code id} is a timed id that may have had an outcome which the cluster no longer has. */
@@ -49,13 +49,18 @@ public record OutcomeHorizon(long purgeTimestamp, long expiryTimestamp, long res
         return timeMicros.isPresent() && timeMicros.getAsLong() < getRetainedSince(id);
     }
 
-    /** Returns why {@code id}, which has no retained outcome, may not get one after {@code timestamp}, or null if it may. */
-    public @Nullable SqlError findRefusal(TransactionId.Request id, long timestamp) {
-        if (isExpired(id)) {
+    /**
+     * Returns why the timed {@code id}, which has the time {@code idTime} and no retained outcome, may not get one after {@code
+     * timestamp}, or null if it may.
+     */
+    public @Nullable SqlError findRefusal(TransactionId.Request id, long idTime, long timestamp) {
+        if (idTime < getTimedRetentionStart()) {
             return OutcomeErrors.createTooOld(id);
         }
-        return id.parseTimeMicros().orElse(0) > timestamp + MAX_ID_LEAD_MICROS
-                ? OutcomeErrors.createAheadOfCluster(id, timestamp)
-                : null;
+        return idTime > timestamp + MAX_ID_LEAD_MICROS ? OutcomeErrors.createAheadOfCluster(id, timestamp) : null;
+    }
+
+    private long getTimedRetentionStart() {
+        return Math.max(expiryTimestamp, restoreTimestamp);
     }
 }

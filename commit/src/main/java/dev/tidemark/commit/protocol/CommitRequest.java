@@ -138,12 +138,14 @@ public record CommitRequest(
      * A {@link Boundary} as the sequencer needs it.
      *
      * @param idHash the hash of the key of the transaction's id
+     * @param idTime the time of a timed id, and otherwise 0
      * @param firstId the id if it starts an outcome row, or null if the transaction shares the row of the previous one
      */
     public record TransactionEnd(
             int endIndex,
             boolean commitPoint,
             int idHash,
+            long idTime,
             @Nullable TransactionId firstId,
             @Nullable Bytes signature,
             boolean skipsProbe) {
@@ -165,6 +167,7 @@ public record CommitRequest(
                         boundary.endIndex(),
                         boundary.commitPoint(),
                         idHash,
+                        id.parseTimeMicros().orElse(0),
                         sharesRow ? null : id,
                         boundary.signature(),
                         boundary.skipsProbe()));

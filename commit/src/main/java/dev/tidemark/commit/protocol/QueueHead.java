@@ -1,7 +1,6 @@
 package dev.tidemark.commit.protocol;
 
 import dev.tidemark.core.Row;
-import dev.tidemark.dataflow.operator.OrderedPrefix;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +19,10 @@ public record QueueHead(
         ReadSpec prefix,
         boolean isReserved,
         @Nullable Refill refill) {
-    /** The first {@code limit} rows of the selection at the request's read timestamp, or all if it has fewer. */
-    public record Refill(int limit, List<Row> rows) {}
-
-    /** Returns the exact read of the first {@code limit} rows of the selection. */
-    public ReadSpec createRefillRead(int limit) {
-        ReadSpec.TopRows top =
-                new ReadSpec.TopRows(OrderedPrefix.getReduction(hint).order(), limit, false);
-        return new ReadSpec(hint.tableId(), hint.condition(), hint.filter(), top);
-    }
+    /**
+     * A longer prefix of the selection at the request's read timestamp.
+     *
+     * @param read selects exactly {@code rows}, which are in the order of the hint
+     */
+    public record Refill(ReadSpec read, List<Row> rows, boolean isWholeSelection) {}
 }

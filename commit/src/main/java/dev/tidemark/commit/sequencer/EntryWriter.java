@@ -18,7 +18,6 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +36,11 @@ final class EntryWriter {
     /** A client whose clock is ahead causes one control record in this period, during which all ids are probed. */
     private static final long EARLY_ID_PERIOD_MICROS = 10_000_000;
 
+    /** About what an outcome row takes besides its results. */
+    private static final int OUTCOME_BYTES = 96;
+
     private final BatchBuilder builder;
     private final Tail tail;
-    private final ChangeMerger merger = new ChangeMerger();
     private final Queue<Batch> finishedBatches = new ArrayDeque<>();
     private ClusterState state;
     private boolean mustEndEntry;
@@ -84,7 +85,8 @@ final class EntryWriter {
     }
 
     void appendChunks(long stageId, List<SequencerRequest.ChunkData> chunks) {
-        chunks.forEach(chunk -> builder.addChunk(stageId, chunk));
+        chunks.forEach(chunk -> builder.addPart(
+                writer -> writer.addChunk(stageId, chunk), chunk.updates().getLength()));
     }
 
     /** Appends the transactions of {@code request} up to its last commit point that {@code result} reaches, and returns their timestamps. */
@@ -96,23 +98,23 @@ final class EntryWriter {
         }
         CommitRequest.StageCommit stage = request.stage();
         List<Long> timestamps = new ArrayList<>(committedCount);
-        OutcomeRow outcomes = null;
-        int startIndex = 0;
+        long sizeBytes = 0;
+        int statementIndex = 0;
         int markedCount = 0;
         for (int index = 0; index < committedCount; index++) {
             TransactionEnd transaction = transactions.get(index);
             long timestamp = takeTimestamp();
-            List<EncodedEffect> effects = result.listCommittedEffects(request, startIndex, transaction.endIndex());
-            appendChanges(timestamp, merger.merge(effects));
-            if (transaction.firstId() != null) {
-                announceIfEarly(transaction.firstId(), timestamp);
-                outcomes = OutcomeRow.startCommitted(transaction.firstId(), stage == null ? 0 : stage.stageId());
+            for (; statementIndex < transaction.endIndex(); statementIndex++) {
+                if (!request.statements().get(statementIndex).isDiscarded()) {
+                    EncodedEffect effect = result.effects().get(statementIndex);
+                    tail.appendChanges(timestamp, new ChangeCursor(effect.changes()));
+                    sizeBytes += effect.changes().getLength() + effect.output().getLength();
+                }
             }
-            addOutcome(Objects.requireNonNull(outcomes), transaction, effects);
+            if (transaction.firstId() != null) {
+                announceIfEarly(transaction.idTime(), timestamp);
+            }
             if (index + 1 == committedCount || transactions.get(index + 1).firstId() != null) {
-                outcomes.createInsertions(
-                        timestamp,
-                        (tableId, insertion) -> builder.addOutcome(timestamp, tableId, insertion, getPartitionCount()));
                 // A read at an earlier timestamp does not see the row, even if it sees the changes of some
                 // transactions.
                 for (; markedCount <= index; markedCount++) {
@@ -124,7 +126,11 @@ final class EntryWriter {
                 }
             }
             timestamps.add(timestamp);
-            startIndex = transaction.endIndex();
+        }
+        if (committedCount > 0) {
+            builder.addPart(
+                    new TransactionRecords(request, result, timestamps.getFirst(), committedCount, getPartitionCount()),
+                    sizeBytes + (long) OUTCOME_BYTES * committedCount);
         }
         if (result.error() == null && stage != null) {
             commitStage(stage, timestamps.size() > 1 ? timestamps.getFirst() : null, result.corrections());
@@ -137,9 +143,12 @@ final class EntryWriter {
 
     /** Records that {@code id} will never commit. */
     void appendFence(TransactionId id, long timestamp) {
-        announceIfEarly(id, timestamp);
+        announceIfEarly(id.parseTimeMicros().orElse(0), timestamp);
         RowChange insertion = OutcomeRow.createFence(id, timestamp);
-        builder.addOutcome(timestamp, id.getOutcomeTable().id(), insertion, getPartitionCount());
+        int partitionCount = getPartitionCount();
+        builder.addPart(
+                writer -> writer.addOutcome(timestamp, id.getOutcomeTable().id(), insertion, partitionCount),
+                OUTCOME_BYTES);
         markTransactionId(insertion.key().hashCode(), timestamp);
     }
 
@@ -148,17 +157,18 @@ final class EntryWriter {
         tail.appendMarker(ID_MARKER_TABLE_ID, idHash, timestamp);
     }
 
-    /** Returns a timestamp at which {@code id} and its followers had no outcome, judging by its time alone, or else -1. */
-    long computeAbsentTimestamp(TransactionId id) {
-        long idTime = id.parseTimeMicros().orElse(0);
+    /**
+     * Returns a timestamp at which an id with the time {@code idTime} and its followers had no outcome, judging by that time
+     * alone, or else -1. {@code idTime} is 0 for an id that is not timed.
+     */
+    long computeAbsentTimestamp(long idTime) {
         return idTime > state.maxEarlyIdTime() ? OutcomeHorizon.computeEarliestOutcome(idTime) - 1 : -1;
     }
 
-    /** Records in the log that {@code id} gets an outcome at {@code timestamp}, if that is early. */
-    private void announceIfEarly(TransactionId id, long timestamp) {
-        if (timestamp <= computeAbsentTimestamp(id)) {
-            appendControl(new ControlRecord.EarlyOutcomesAllowed(
-                    id.parseTimeMicros().orElseThrow() + EARLY_ID_PERIOD_MICROS));
+    /** Records in the log that an id with the time {@code idTime} gets an outcome at {@code timestamp}, if that is early. */
+    private void announceIfEarly(long idTime, long timestamp) {
+        if (timestamp <= computeAbsentTimestamp(idTime)) {
+            appendControl(new ControlRecord.EarlyOutcomesAllowed(idTime + EARLY_ID_PERIOD_MICROS));
         }
     }
 
@@ -187,18 +197,6 @@ final class EntryWriter {
             return finishedBatches.remove();
         }
         return evenIfEmpty || !builder.isEmpty() ? builder.build() : null;
-    }
-
-    private void appendChanges(long timestamp, ChangeCursor changes) {
-        tail.appendChanges(timestamp, changes);
-        builder.addChanges(timestamp, changes, getPartitionCount());
-    }
-
-    private static void addOutcome(OutcomeRow outcomes, TransactionEnd transaction, List<EncodedEffect> effects) {
-        outcomes.addTransaction(transaction.signature(), effects.size());
-        for (EncodedEffect effect : effects) {
-            outcomes.addOutput(effect.output());
-        }
     }
 
     private int getPartitionCount() {

@@ -39,8 +39,12 @@ record FoldBudgets(WorkBudget scan, WorkBudget evaluation) {
     static FoldBudgets create(CommitRequest request) {
         long statementCount = request.statements().size();
         return new FoldBudgets(
-                new WorkBudget(request.reservation() == null ? SCAN_STEPS : RETRY_SCAN_STEPS),
+                createScanBudget(request),
                 new WorkBudget(EVALUATION_STEPS + EVALUATION_STEPS_PER_STATEMENT * statementCount));
+    }
+
+    static WorkBudget createScanBudget(CommitRequest request) {
+        return new WorkBudget(request.reservation() == null ? SCAN_STEPS : RETRY_SCAN_STEPS);
     }
 
     /** Returns a test for the rows that a reservation of {@code spec} defers: those that it selects, or cannot reject cheaply. */
@@ -54,6 +58,10 @@ record FoldBudgets(WorkBudget scan, WorkBudget evaluation) {
                 return true;
             }
         };
+    }
+
+    long getChargedSteps() {
+        return scan.getChargedSteps() + evaluation.getChargedSteps();
     }
 
     void chargeRows(long rowCount) {

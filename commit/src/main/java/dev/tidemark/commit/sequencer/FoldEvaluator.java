@@ -48,10 +48,16 @@ import org.slf4j.LoggerFactory;
 final class FoldEvaluator {
     private static final Logger LOGGER = LoggerFactory.getLogger(FoldEvaluator.class);
 
+    /** The cost of a fold besides what its budgets count, and the further cost of starting dataflows. */
+    private static final int FOLD_STEPS = 128;
+
+    private static final int DATAFLOW_STEPS = 2_048;
+
     private final Tail tail;
     private final ContentionTracker contention;
     private final PlanRegistry plans;
     private final QueueHeadCache heads;
+    private long stepCount;
 
     /**
      * The statements of a request at the end of the tail.
@@ -97,13 +103,34 @@ final class FoldEvaluator {
         this.contention = contention;
     }
 
+    /** Returns the work of all folds so far. */
+    long getStepCount() {
+        return stepCount;
+    }
+
+    /** Keeps the refill of a queue head that {@code request} may carry. */
+    void addRefill(CommitRequest request, Catalog catalog) {
+        heads.addRefill(request, catalog);
+    }
+
+    /** Returns whether the hashes of the reads of {@code request} alone show that it is valid at the end of the tail. */
+    boolean isValidByHashes(CommitRequest request) {
+        CommitRequest.Reads reads = request.reads();
+        try {
+            return reads.live().isEmpty()
+                    && reads.validated().isEmpty()
+                    && !mayHaveChanged(request, FoldBudgets.createScanBudget(request));
+        } catch (TooLargeException | WorkBudget.ExhaustedException _) {
+            return false;
+        }
+    }
+
     /** Returns the result at {@code timestamp}, which is past the end of the tail, or null for a mismatch. */
     @Nullable
     Result foldRequest(CommitRequest request, ClusterState state, long timestamp) {
         Catalog catalog = state.catalog();
         FoldBudgets budgets = FoldBudgets.create(request);
         try {
-            heads.addRefill(request, catalog);
             if (hasConflict(request.reads().validated(), request, catalog, budgets)) {
                 return null;
             }
@@ -125,6 +152,8 @@ final class FoldEvaluator {
             // Folding has changed no state, and the gateway will meet and report the same defect when it catches up.
             LOGGER.warn("cannot fold a commit request", e);
             return null;
+        } finally {
+            stepCount += FOLD_STEPS + budgets.getChargedSteps();
         }
     }
 
@@ -149,9 +178,11 @@ final class FoldEvaluator {
     /** The answer is exact for live reads, and for carried reads may be a false positive. */
     private boolean mayHaveConflict(CommitRequest request, Catalog catalog, FoldBudgets budgets) {
         return hasConflict(request.reads().live(), request, catalog, budgets)
-                || request.reads()
-                        .carried()
-                        .mayHaveChanged(new TailFilter(tail, request.readTimestamp(), budgets.scan()));
+                || mayHaveChanged(request, budgets.scan());
+    }
+
+    private boolean mayHaveChanged(CommitRequest request, WorkBudget scanBudget) {
+        return request.reads().carried().mayHaveChanged(new TailFilter(tail, request.readTimestamp(), scanBudget));
     }
 
     private void recordConflict(TableDefinition table, List<Update> updates) {
@@ -201,6 +232,7 @@ final class FoldEvaluator {
 
     private @Nullable Result reevaluateRequest(
             CommitRequest request, Catalog catalog, long timestamp, FoldBudgets budgets) {
+        stepCount += DATAFLOW_STEPS;
         List<CarriedRead> reads = request.reads().carried().decode();
         List<CarriedRead> headReads = replaceQueueHead(request, reads, catalog, timestamp, budgets);
         Map<ReadSpec, List<Update>> changesByRead = new IdentityHashMap<>(reads.size());
@@ -283,6 +315,7 @@ final class FoldEvaluator {
 
     private @Nullable Result foldLinear(
             CommitRequest request, ClusterState state, long timestamp, FoldBudgets budgets) {
+        stepCount += DATAFLOW_STEPS;
         CommitRequest.StatementRequest statement = request.statements().getFirst();
         Program program = Program.decode(Objects.requireNonNull(statement.program()));
         ExecutablePlan plan = plans.getPlan(program.plan(), request, state.catalog());

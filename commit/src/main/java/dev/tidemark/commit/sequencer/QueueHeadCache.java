@@ -13,9 +13,10 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +39,13 @@ final class QueueHeadCache {
         this.tail = tail;
     }
 
-    /** Keeps the refill of {@code request}, if it has one. {@code catalog} must be that of the request. */
+    /** Keeps the refill of {@code request}, if it has one and {@code catalog} is its catalog. */
     void addRefill(CommitRequest request, Catalog catalog) {
         QueueHead head = request.reads().head();
-        if (head == null || !(head.refill() instanceof QueueHead.Refill(int limit, List<Row> rows))) {
+        if (head == null || head.refill() == null || request.catalogVersion() != catalog.version()) {
             return;
         }
-        Entry entry =
-                new Entry(OrderedPrefix.ofResult(head.createRefillRead(limit), rows), catalog, request.readTimestamp());
+        Entry entry = new Entry(head.hint(), head.refill(), catalog, request.readTimestamp());
         entries.remove(head.hint());
         if (entry.byteCount <= MAX_ENTRY_BYTES) {
             entries.putLast(head.hint(), entry);
@@ -70,8 +70,9 @@ final class QueueHeadCache {
             return null;
         }
         entries.putLast(hint, entry);
+        List<Row> firstRows = entry.rows.subList(0, (int) Math.min(limit, entry.rows.size()));
         OrderedPrefix prefix =
-                OrderedPrefix.ofResult(hint, entry.rows.stream().limit(limit).toList());
+                new OrderedPrefix(hint, firstRows, firstRows.size() < limit ? null : firstRows.getLast());
         List<Update> rows =
                 prefix.rows().stream().map(row -> new Update(row, 1)).toList();
         return List.of(new CarriedRead(hint, rows), new CarriedRead(prefix.createRead(entry.table), rows));
@@ -83,20 +84,22 @@ final class QueueHeadCache {
         private final ReadSpec read;
         private final boolean isWholeSelection;
 
-        /** The result of {@link #read} at {@link #timestamp}. */
-        private final TreeSet<Row> rows;
+        private final RowOrder order;
+
+        /** The result of {@link #read} at {@link #timestamp}, in {@link #order}. A row is decoded only when a search reaches it. */
+        private final List<Row> rows;
 
         private long timestamp;
         private long byteCount;
 
-        Entry(OrderedPrefix prefix, Catalog catalog, long timestamp) {
-            table = catalog.getTable(prefix.topRowsRead().tableId());
+        Entry(ReadSpec hint, QueueHead.Refill refill, Catalog catalog, long timestamp) {
+            table = catalog.getTable(hint.tableId());
             catalogVersion = catalog.version();
-            read = prefix.createRead(table);
-            isWholeSelection = prefix.last() == null;
-            rows = new TreeSet<>(new RowOrder(
-                    OrderedPrefix.getReduction(prefix.topRowsRead()).order()));
-            prefix.rows().forEach(row -> applyUpdate(new Update(row, 1)));
+            read = refill.read();
+            isWholeSelection = refill.isWholeSelection();
+            order = new RowOrder(OrderedPrefix.getReduction(hint).order());
+            rows = new ArrayList<>(refill.rows());
+            rows.forEach(row -> byteCount += estimateBytes(row));
             this.timestamp = timestamp;
         }
 
@@ -115,11 +118,23 @@ final class QueueHeadCache {
         }
 
         private void applyUpdate(Update update) {
-            boolean isApplied = update.diff() > 0 ? rows.add(update.row()) : rows.remove(update.row());
-            if (!isApplied) {
+            // Nearly every change of a queue removes its first row.
+            int index = !rows.isEmpty() && rows.getFirst().equals(update.row())
+                    ? 0
+                    : Collections.binarySearch(rows, update.row(), order);
+            if ((index >= 0) == (update.diff() > 0)) {
                 throw new IllegalStateException("an update of table " + table.id() + " contradicts its cached rows");
             }
-            byteCount += update.diff() * (ROW_OVERHEAD_BYTES + update.row().getEncoded().length);
+            if (index >= 0) {
+                rows.remove(index);
+            } else {
+                rows.add(-1 - index, update.row());
+            }
+            byteCount += update.diff() * estimateBytes(update.row());
+        }
+
+        private static long estimateBytes(Row row) {
+            return ROW_OVERHEAD_BYTES + row.getEncoded().length;
         }
     }
 }

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It assumes that every batch it has produced will commit. After one does not, it must be discarded.
  */
 public final class Sequencer {
+    /** The steps that folds get between two calls of {@link #resumeCommits}: about a third of a millisecond. */
+    public static final long FOLD_SLICE_STEPS = 32_768;
+
     private static final long HEARTBEAT_INTERVAL_MICROS = 50_000;
     private static final long CONTENTION_HALF_LIFE_MICROS = 10_000_000;
 
@@ -46,12 +49,23 @@ public final class Sequencer {
     private final ContentionTracker contention = new ContentionTracker();
     private final PlanRegistry plans = new PlanRegistry();
     private final Reservations reservations = new Reservations();
+    private final FoldQueue foldQueue = new FoldQueue();
     private final StageCommitQueue stageCommits;
     private final LockHistory locks;
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
     private long commitRequestCount;
     private long lastBatchMicros;
     private long lastDecayMicros;
+
+    /** The step count of {@link #foldEvaluator} from which further folds wait for the next slice. */
+    private long sliceEndSteps = FOLD_SLICE_STEPS;
+
+    /** Where a commit comes from when it is ordered. */
+    private enum Origin {
+        GATEWAY,
+        FOLD_QUEUE,
+        RESERVATION
+    }
 
     private record Pending<T>(T request, CompletableFuture<SequencerResponse> recipient) {}
 
@@ -78,8 +92,9 @@ public final class Sequencer {
         switch (request) {
             case CommitRequest commit -> {
                 plans.registerAll(commit.plans());
+                foldEvaluator.addRefill(commit, entryWriter.getState().catalog());
                 boolean isResuming = reservations.hasResumable();
-                orderCommit(new PendingCommit(commit, recipient, commitRequestCount++, List.of()), false);
+                orderCommit(new PendingCommit(commit, recipient, commitRequestCount++, List.of()), Origin.GATEWAY);
                 if (!isResuming) {
                     resumeDeferredCommits();
                 }
@@ -98,20 +113,30 @@ public final class Sequencer {
     }
 
     /**
-     * Ends the reservations that have timed out, and resumes some deferred commits. Call it every millisecond while
-     * {@link #hasReservations}, and again at once if it returns true.
+     * Ends the reservations that have timed out, starts a slice of {@code sliceSteps} for folds, and orders waiting commits in it.
+     * Call it between short runs of requests, every millisecond while {@link #hasReservations}, and again at once if it returns true.
      */
-    public boolean expireReservations() {
+    public boolean resumeCommits(long sliceSteps) {
+        sliceEndSteps = foldEvaluator.getStepCount() + sliceSteps;
         long nowMicros = clock.getMonotonicMicros();
         if (!reservations.isEmpty()) {
             reservations.expireReservations(nowMicros);
         }
         resumeDeferredCommits();
+        // The commits that a reservation deferred are older, but must not starve these.
+        for (boolean isFirst = true; !foldQueue.isEmpty() && (isFirst || hasStepsInSlice()); isFirst = false) {
+            foldQueue.processNext(this::orderQueuedCommit);
+        }
         if (nowMicros - lastDecayMicros >= CONTENTION_HALF_LIFE_MICROS) {
             lastDecayMicros = nowMicros;
             contention.halveCounts();
         }
-        return reservations.hasResumable();
+        return hasRunnableCommits();
+    }
+
+    /** Returns whether commits wait for nothing but {@link #resumeCommits}. */
+    public boolean hasRunnableCommits() {
+        return reservations.hasResumable() || !foldQueue.isEmpty();
     }
 
     /** Returns the next entry to append, if any. An entry takes at most one chunk, so that chunks never crowd out commits. */
@@ -127,7 +152,7 @@ public final class Sequencer {
     }
 
     public boolean hasReservations() {
-        return !reservations.isEmpty() || reservations.hasResumable();
+        return !reservations.isEmpty();
     }
 
     /** Returns whether a full entry is waiting, so that further requests should wait too. */
@@ -154,14 +179,23 @@ public final class Sequencer {
     public List<CompletableFuture<SequencerResponse>> abandonRequests() {
         List<CompletableFuture<SequencerResponse>> recipients = new ArrayList<>();
         for (Batch batch = entryWriter.pollBatch(false); batch != null; batch = entryWriter.pollBatch(false)) {
-            batch.replies().forEach(reply -> recipients.add(reply.recipient()));
+            batch.getReplies().forEach(reply -> recipients.add(reply.recipient()));
         }
         pendingChunks.forEach(pending -> recipients.add(pending.recipient()));
         reservations.listWaiters().forEach(pending -> recipients.add(pending.recipient()));
+        foldQueue.listCommits().forEach(pending -> recipients.add(pending.recipient()));
         return recipients;
     }
 
-    private void orderCommit(PendingCommit pending, boolean isResumed) {
+    /** Returns the steps that it took. */
+    private long orderQueuedCommit(PendingCommit pending) {
+        long startSteps = foldEvaluator.getStepCount();
+        orderCommit(pending, Origin.FOLD_QUEUE);
+        return foldEvaluator.getStepCount() - startSteps;
+    }
+
+    private void orderCommit(PendingCommit pending, Origin origin) {
+        boolean isResumed = origin == Origin.RESERVATION;
         CommitRequest request = pending.request();
         SequencerResponse response = checkPreconditions(request);
         if (response == null && mustWaitForOlderStage(request)) {
@@ -170,8 +204,16 @@ public final class Sequencer {
         // A request that would only be deferred again is not folded.
         boolean mayWait = isResumed || request.reads().head() != null;
         if (response == null && !(mayWait && reservations.tryDefer(pending, pending.deferredEffects()))) {
-            FoldEvaluator.Result result =
-                    foldEvaluator.foldRequest(request, entryWriter.getState(), entryWriter.getLastTimestamp() + 1);
+            FoldEvaluator.Result result;
+            if (origin == Origin.GATEWAY && foldEvaluator.isValidByHashes(request)) {
+                result = FoldEvaluator.Result.ofUnchanged(request);
+            } else if (origin == Origin.GATEWAY && mustQueueFold(request)) {
+                metrics.queuedFolds().increment();
+                foldQueue.add(pending);
+                return;
+            } else {
+                result = foldEvaluator.foldRequest(request, entryWriter.getState(), entryWriter.getLastTimestamp() + 1);
+            }
             response = result == null ? handleMismatch(pending, isResumed) : commitUnlessDeferred(pending, result);
         }
         if (response == null) {
@@ -183,6 +225,15 @@ public final class Sequencer {
         }
         stageCommits.recordResponse(request, response);
         entryWriter.sendAfterCommit(pending.recipient(), response);
+    }
+
+    /** The holder of a reservation never waits, because other commits wait for it. */
+    private boolean mustQueueFold(CommitRequest request) {
+        return (hasRunnableCommits() || !hasStepsInSlice()) && !reservations.isHeldBy(request);
+    }
+
+    private boolean hasStepsInSlice() {
+        return foldEvaluator.getStepCount() < sliceEndSteps;
     }
 
     /** The holder of a reservation is already delaying small commits, so it finishes first. */
@@ -202,13 +253,14 @@ public final class Sequencer {
             if (transaction.firstId() != null) {
                 // A barrier after the read must stop the request, even if the time of its id is still to come.
                 absentTimestamp = transaction.skipsProbe()
-                        ? Math.min(request.readTimestamp(), entryWriter.computeAbsentTimestamp(transaction.firstId()))
+                        ? Math.min(request.readTimestamp(), entryWriter.computeAbsentTimestamp(transaction.idTime()))
                         : request.readTimestamp();
             }
             if (entryWriter.mayHaveOutcome(transaction.idHash(), absentTimestamp)) {
                 return createMismatch(false, 0);
             }
-            SqlError refusal = transaction.firstId() == null ? null : findRefusal(transaction.firstId());
+            SqlError refusal =
+                    transaction.firstId() == null ? null : findRefusal(transaction.firstId(), transaction.idTime());
             if (refusal != null) {
                 return new SequencerResponse.Refused(refusal);
             }
@@ -280,8 +332,10 @@ public final class Sequencer {
     }
 
     private void resumeDeferredCommits() {
-        for (int count = 0; count < MAX_RESUMED_COUNT && reservations.hasResumable(); count++) {
-            orderCommit(Objects.requireNonNull(reservations.pollResumable()), true);
+        for (int count = 0;
+                count < MAX_RESUMED_COUNT && reservations.hasResumable() && (count == 0 || hasStepsInSlice());
+                count++) {
+            orderCommit(Objects.requireNonNull(reservations.pollResumable()), Origin.RESERVATION);
         }
     }
 
@@ -314,7 +368,7 @@ public final class Sequencer {
             return createMismatch(false, 0);
         }
         long timestamp = entryWriter.takeTimestamp();
-        SqlError refusal = findRefusal(fence.id());
+        SqlError refusal = findRefusal(fence.id(), fence.id().parseTimeMicros().orElse(0));
         if (refusal != null) {
             return new SequencerResponse.Refused(refusal);
         }
@@ -352,11 +406,13 @@ public final class Sequencer {
     }
 
     /** Returns why {@code id} may not get an outcome, however long its request was delayed, or null if it may. */
-    private @Nullable SqlError findRefusal(TransactionId id) {
+    private @Nullable SqlError findRefusal(TransactionId id, long idTime) {
         ClusterState state = entryWriter.getState();
         return switch (id) {
             case TransactionId.Request request ->
-                state.getOutcomeHorizon().findRefusal(request, entryWriter.getLastTimestamp());
+                idTime == 0
+                        ? null
+                        : state.getOutcomeHorizon().findRefusal(request, idTime, entryWriter.getLastTimestamp());
             case TransactionId.Session session ->
                 state.isSessionFenced(session.sessionId())
                         ? SqlError.of(

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 public record SequencerMetrics(
         Counter transactions,
         Counter folds,
+        Counter queuedFolds,
         Counter mismatches,
         Counter reservations,
         Counter deferrals,
@@ -15,6 +16,7 @@ public record SequencerMetrics(
         return new SequencerMetrics(
                 registry.counter("tidemark.sequencer.transactions"),
                 registry.counter("tidemark.sequencer.folds"),
+                registry.counter("tidemark.sequencer.queued.folds"),
                 registry.counter("tidemark.sequencer.mismatches"),
                 registry.counter("tidemark.sequencer.reservations"),
                 registry.counter("tidemark.sequencer.deferrals"),

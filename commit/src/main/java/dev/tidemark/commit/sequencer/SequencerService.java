@@ -17,7 +17,6 @@ import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.log.LogStateMachine;
 import dev.tidemark.log.ReplicatedLog;
-import dev.tidemark.log.feed.EntryFormat;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     private static final int MAX_UNANSWERED_REQUEST_COUNT = 65_536;
-    private static final int MAX_REQUESTS_PER_POLL = 256;
+    private static final int MAX_REQUESTS_PER_POLL = 64;
     /** While the log is busy, the thread orders about this many requests per wake-up, which costs as much as ordering one. */
     private static final int REQUESTS_PER_WAKE_UP = 8;
 
@@ -53,6 +52,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unansweredCount = new AtomicInteger();
     private final Thread thread = Thread.ofPlatform().name("sequencer").daemon().unstarted(this::run);
+    private final EntryAppender appender = new EntryAppender();
     private volatile ClusterState state = ClusterState.INITIAL;
     private volatile long leadingTerm = NOT_LEADING;
     private volatile @Nullable ReplicatedLog log;
@@ -195,6 +195,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                 LockSupport.parkNanos(IDLE_PARK_NANOS);
             }
             refuseSubmissions();
+            appender.close();
         } catch (RuntimeException | Error e) {
             FailStop.halt("the sequencer failed", e);
         }
@@ -213,7 +214,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                 current.window().setSpansHosts(topology.countHosts(Topology.Role.LOG) > 1);
             }
             boolean hasOrdered = orderSubmissions(sequencer);
-            hasOrdered |= sequencer.expireReservations();
+            hasOrdered |= sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
             long delayNanos = current.window().getDelayNanos(System.nanoTime());
             if (!(delayNanos == 0 && appendBatch(current)) && !hasOrdered) {
                 long parkNanos = sequencer.hasReservations() ? RESERVATION_PARK_NANOS : IDLE_PARK_NANOS;
@@ -245,20 +246,18 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         if (batch == null) {
             return false;
         }
-        long sizeBytes = EntryFormat.getEncodedBytes(batch.entry());
+        long sizeBytes = batch.estimateBytes();
         long startNanos = System.nanoTime();
         current.window().recordAppend(sizeBytes, startNanos);
-        Objects.requireNonNull(log)
-                .compareAndAppend(current.term(), batch.entry())
-                .whenComplete((result, failure) -> {
-                    AppendResult outcome = failure == null ? result : new AppendResult.Indeterminate();
-                    if (!(outcome instanceof AppendResult.Committed)) {
-                        current.failed().set(true);
-                    }
-                    current.window().recordCompletion(sizeBytes, System.nanoTime() - startNanos);
-                    LockSupport.unpark(thread);
-                    batch.completeRequests(outcome);
-                });
+        appender.appendBatch(Objects.requireNonNull(log), current.term(), batch).whenComplete((result, failure) -> {
+            AppendResult outcome = failure == null ? result : new AppendResult.Indeterminate();
+            if (!(outcome instanceof AppendResult.Committed)) {
+                current.failed().set(true);
+            }
+            current.window().recordCompletion(sizeBytes, System.nanoTime() - startNanos);
+            LockSupport.unpark(thread);
+            batch.completeRequests(outcome);
+        });
         return true;
     }
 

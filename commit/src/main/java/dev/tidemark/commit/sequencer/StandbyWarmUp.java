@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -112,7 +113,8 @@ final class StandbyWarmUp {
                 metrics);
         sequencer.submitRequest(sample, new CompletableFuture<>());
         sequencer.submitRequest(copyRequest(sample, Map.of(), List.of()), new CompletableFuture<>());
-        sequencer.pollBatch();
+        Objects.requireNonNull(sequencer.pollBatch(), "the first batch of a sequencer")
+                .assembleEntry();
     }
 
     private static Map<PlanDigest, Bytes> collectPlans(CommitRequest request, Sequencer sequencer) {

@@ -33,7 +33,7 @@ class BatchBuilderTest {
 
     private long takeTimestampAfter(BatchBuilder builder, int seconds) {
         clock.monotonicMicros += seconds * SECOND_MICROS;
-        return builder.build().entry().lastTimestamp();
+        return builder.build().assembleEntry().lastTimestamp();
     }
 
     private static final class FakeClock implements SequencerClock {

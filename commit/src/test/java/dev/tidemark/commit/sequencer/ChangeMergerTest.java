@@ -45,12 +45,11 @@ class ChangeMergerTest {
             allChanges.addAll(tables);
             effects.add(EncodedEffect.encode(new Effect(tables, OUTPUT)));
         }
-        BatchBuilder builder = new BatchBuilder(SequencerClock.SYSTEM, 0, 0);
-
-        builder.addChanges(7, new ChangeMerger().merge(effects), PARTITION_COUNT);
+        SectionWriter writer = new SectionWriter();
+        writer.addEffects(7, effects, PARTITION_COUNT);
 
         List<Map.Entry<Integer, RowChange>> logged = new ArrayList<>();
-        for (LogEntry.Section section : builder.build().entry().sections()) {
+        for (LogEntry.Section section : writer.takeSections()) {
             Set<Integer> tableIds = new HashSet<>();
             for (PartitionRecord record : LogFormat.decodeSection(section.data())) {
                 PartitionRecord.Changes changes = (PartitionRecord.Changes) record;

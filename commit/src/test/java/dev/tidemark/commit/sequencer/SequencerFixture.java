@@ -99,8 +99,17 @@ final class SequencerFixture implements SequencerClock {
 
     void advanceClock(long micros) {
         nowMicros += micros;
-        sequencer.expireReservations();
+        sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
         commitEntries();
+    }
+
+    /** Makes the following folds wait for {@link #advanceClock}. */
+    void exhaustFoldSlice() {
+        sequencer.resumeCommits(0);
+    }
+
+    List<CompletableFuture<SequencerResponse>> abandonRequests() {
+        return sequencer.abandonRequests();
     }
 
     void changeLeader() {
@@ -132,9 +141,9 @@ final class SequencerFixture implements SequencerClock {
 
     private void commitEntries() {
         for (Batch batch = sequencer.pollBatch(); batch != null; batch = sequencer.pollBatch()) {
-            entries.add(batch.entry());
+            entries.add(batch.assembleEntry());
             state = state.applyEntry(
-                    batch.entry().lastTimestamp(), batch.entry().control());
+                    batch.assembleEntry().lastTimestamp(), batch.assembleEntry().control());
             batch.completeRequests(new AppendResult.Committed());
         }
     }

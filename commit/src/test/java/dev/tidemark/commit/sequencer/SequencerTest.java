@@ -48,6 +48,37 @@ class SequencerTest {
     }
 
     @Test
+    void commitWithoutAConflictOvertakesQueuedFoldsWhichThenSeeIt() {
+        log.exhaustFoldSlice();
+        CompletableFuture<SequencerResponse> overtaken =
+                log.draftInsert(10).withRead(selectKey(1)).submit();
+        CompletableFuture<SequencerResponse> unaffected =
+                log.draftInsert(11).withRead(selectKey(2)).submit();
+        CompletableFuture<SequencerResponse> stopped =
+                log.draftInsert(12).withRead(selectKey(2)).withId(REQUEST_ID).submit();
+
+        assertResponse(log.draftInsert(1), Committed.class);
+        log.submit(new SequencerRequest.Barrier(List.of(REQUEST_ID)));
+        assertThat(List.of(overtaken, unaffected, stopped)).noneMatch(CompletableFuture::isDone);
+
+        log.advanceClock(0);
+        assertThat(overtaken.getNow(null)).isInstanceOf(Mismatch.class);
+        assertThat(unaffected.getNow(null)).isInstanceOf(Committed.class);
+        assertThat(stopped.getNow(null)).isInstanceOf(Mismatch.class);
+    }
+
+    @Test
+    void holderOfAReservationSkipsTheFoldQueueWhoseRequestsAreAbandonedWithTheSequencer() {
+        reserve(selectKey(1), 7);
+        log.exhaustFoldSlice();
+        CompletableFuture<SequencerResponse> queued =
+                log.draftInsert(10).withRead(selectKey(2)).submit();
+
+        assertResponse(log.draftInsert(3).withRead(selectKey(1)).withReservation(7), Committed.class);
+        assertThat(log.abandonRequests()).containsExactly(queued);
+    }
+
+    @Test
     void requestFromBeforeNewLeaderIsMismatch() {
         RequestDraft stale = log.draftInsert(1).withRead(selectKey(1));
         log.draftInsert(1).submit();

@@ -9,7 +9,9 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.operator.OrderedPrefix;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,33 +32,58 @@ final class QueueHeadReader {
         if (hint == null) {
             return null;
         }
+        TableDefinition table = live.getCatalog().getTable(hint.spec().tableId());
         ReadSpec prefix = OrderedPrefix.ofResult(hint.spec(), Lists.transform(hint.rows(), Update::row))
-                .createRead(live.getCatalog().getTable(hint.spec().tableId()));
-        QueueHead head = new QueueHead(hint.spec(), prefix, holdsReservation, null);
+                .createRead(table);
+        return new QueueHead(
+                hint.spec(),
+                prefix,
+                holdsReservation,
+                holdsReservation ? readRefill(hint, table, source, live.getTimestamp()) : null);
+    }
+
+    /**
+     * Chooses the last row by a hint and then reads up to it, because an exact read of the first rows would take that many from
+     * every partition. Returns null if the rows are too wide.
+     */
+    private static QueueHead.@Nullable Refill readRefill(
+            CarriedRead hint, TableDefinition table, DataSource source, long timestamp) {
         int rowBytes = hint.rows().stream()
                 .mapToInt(update -> update.row().getEncoded().length)
                 .max()
                 .orElse(REFILL_BYTES);
         int limit = Math.min(MAX_REFILL_ROW_COUNT, REFILL_BYTES / rowBytes);
-        if (!holdsReservation
-                || limit <= OrderedPrefix.getReduction(hint.spec()).limit()) {
-            return head;
+        ReadSpec.TopRows top = OrderedPrefix.getReduction(hint.spec());
+        ReadSpec longHint = hint.spec().withReduction(new ReadSpec.TopRows(top.order(), limit, true));
+        List<Row> candidates = limit <= top.limit() ? null : readRows(source, longHint, timestamp);
+        if (candidates == null) {
+            return null;
         }
+        OrderedPrefix prefix = OrderedPrefix.ofResult(longHint, candidates);
+        ReadSpec read = prefix.createRead(table);
+        List<Row> rows = readRows(source, read, timestamp);
+        if (rows == null) {
+            return null;
+        }
+        rows.sort(new RowOrder(top.order()));
+        return new QueueHead.Refill(read, rows, prefix.last() == null);
+    }
+
+    /** Returns null if the rows take more than {@link #MAX_READ_BYTES}. */
+    private static @Nullable List<Row> readRows(DataSource source, ReadSpec spec, long timestamp) {
         List<Row> rows = new ArrayList<>();
         long byteCount = 0;
-        try (UpdateCursor cursor = source.read(head.createRefillRead(limit), live.getTimestamp())) {
+        try (UpdateCursor cursor = source.read(spec, timestamp)) {
             for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
                 for (Update update : batch) {
                     rows.add(update.row());
                     byteCount += update.row().getEncoded().length;
                 }
                 if (byteCount > MAX_READ_BYTES) {
-                    return head;
+                    return null;
                 }
             }
         }
-        List<Row> firstRows =
-                OrderedPrefix.ofResult(head.createRefillRead(limit), rows).rows();
-        return new QueueHead(hint.spec(), prefix, true, new QueueHead.Refill(limit, firstRows));
+        return rows;
     }
 }

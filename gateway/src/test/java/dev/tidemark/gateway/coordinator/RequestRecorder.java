@@ -115,9 +115,9 @@ final class RequestRecorder implements Transport, LeaderCaller {
                 .getLast()
                 .add(SequencerProtocol.SUBMIT.requestCodec().encode(submission));
         CompletableFuture<SequencerResponse> response = new CompletableFuture<>();
-        sequencer.submitRequest(submission, response);
+        SequencerBenchmark.orderRequest(sequencer, submission, response);
         for (Batch batch = sequencer.pollBatch(); batch != null; batch = sequencer.pollBatch()) {
-            store.apply(batch.entry(), initialState.catalog());
+            store.apply(batch.assembleEntry(), initialState.catalog());
             batch.completeRequests(new AppendResult.Committed());
         }
         return (CompletableFuture<R>) response;

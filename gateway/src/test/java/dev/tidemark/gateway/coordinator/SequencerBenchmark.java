@@ -4,10 +4,11 @@ import com.google.common.base.Verify;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.sequencer.Batch;
 import dev.tidemark.commit.sequencer.Sequencer;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
-import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.feed.EntryFormat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -18,10 +19,14 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Measures the CPU time of the thread that orders requests. Another thread decodes the recorded requests, as the network does, so
- * they are not in the ordering thread's cache. {@code journal/sequencer-throughput.md} has the command line.
+ * they are not in the ordering thread's cache, and a third assembles the entries. {@code journal/sequencer-throughput.md} has the command line.
  *
  * <p>Arguments: the simulated milliseconds, the number of replays, the age of the snapshots in milliseconds, and optionally the {@link FreightMix.Kind}s to run instead of
  * the freight mix.
@@ -38,8 +43,8 @@ final class SequencerBenchmark {
         int durationMillis = Integer.parseInt(arguments[0]);
         Set<FreightMix.Kind> kinds = EnumSet.noneOf(FreightMix.Kind.class);
         Arrays.stream(arguments).skip(3).map(FreightMix.Kind::valueOf).forEach(kinds::add);
-        RequestRecorder recorder =
-                new RequestRecorder(kinds.isEmpty() ? FreightMix.Kind.FREIGHT : kinds, durationMillis, Integer.parseInt(arguments[2]));
+        RequestRecorder recorder = new RequestRecorder(
+                kinds.isEmpty() ? FreightMix.Kind.FREIGHT : kinds, durationMillis, Integer.parseInt(arguments[2]));
         long requestBytes = recorder.getRequestsByMillisecond().stream()
                 .flatMap(List::stream)
                 .mapToLong(request -> request.length)
@@ -72,13 +77,19 @@ final class SequencerBenchmark {
         });
         SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
         Sequencer sequencer = recorder.createSequencer(metrics);
-        long logBytes = 0;
-        long startNanos = THREADS.getCurrentThreadCpuTime();
-        for (int count = recorder.getRequestsByMillisecond().size(); count > 0; count--) {
-            logBytes += orderRequests(sequencer, decoded.take());
+        AtomicLong logBytes = new AtomicLong();
+        long cpuNanos = -THREADS.getCurrentThreadCpuTime();
+        try (ExecutorService appender = Executors.newSingleThreadExecutor()) {
+            for (int count = recorder.getRequestsByMillisecond().size(); count > 0; count--) {
+                orderRequests(
+                        sequencer,
+                        decoded.take(),
+                        batch -> appender.execute(
+                                () -> logBytes.addAndGet(EntryFormat.getEncodedBytes(batch.assembleEntry()))));
+            }
+            cpuNanos += THREADS.getCurrentThreadCpuTime();
         }
-        Replay replay = new Replay(
-                THREADS.getCurrentThreadCpuTime() - startNanos, sequencer.getLastTimestamp(), logBytes, metrics);
+        Replay replay = new Replay(cpuNanos, sequencer.getLastTimestamp(), logBytes.get(), metrics);
         Verify.verify(
                 replay.lastTimestamp() == recorder.getLastTimestamp(),
                 "the replay ended at timestamp %s, but the recording at %s",
@@ -87,24 +98,30 @@ final class SequencerBenchmark {
         return replay;
     }
 
-    /** Returns the bytes of the entries. A chunk takes its timestamp when its entry ends, so that happens as it was recorded. */
-    private static long orderRequests(Sequencer sequencer, List<SequencerRequest> requests) {
-        long logBytes = 0;
-        for (SequencerRequest request : requests) {
-            sequencer.submitRequest(request, new CompletableFuture<>());
-            logBytes += request instanceof SequencerRequest.AppendChunk ? takeEntries(sequencer) : 0;
+    /** Orders {@code request} before any later one, so that a replay has the order of its recording. */
+    static void orderRequest(
+            Sequencer sequencer, SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {
+        sequencer.submitRequest(request, recipient);
+        while (sequencer.hasRunnableCommits()) {
+            sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
         }
-        sequencer.expireReservations();
-        return logBytes + takeEntries(sequencer);
     }
 
-    private static long takeEntries(Sequencer sequencer) {
-        long logBytes = 0;
-        for (Batch batch = sequencer.pollBatch(); batch != null; batch = sequencer.pollBatch()) {
-            for (LogEntry.Section section : batch.entry().sections()) {
-                logBytes += section.data().getLength();
+    /** A chunk takes its timestamp when its entry ends, so that happens as it was recorded. */
+    private static void orderRequests(Sequencer sequencer, List<SequencerRequest> requests, Consumer<Batch> consumer) {
+        for (SequencerRequest request : requests) {
+            orderRequest(sequencer, request, new CompletableFuture<>());
+            if (request instanceof SequencerRequest.AppendChunk) {
+                takeBatches(sequencer, consumer);
             }
         }
-        return logBytes;
+        sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
+        takeBatches(sequencer, consumer);
+    }
+
+    private static void takeBatches(Sequencer sequencer, Consumer<Batch> consumer) {
+        for (Batch batch = sequencer.pollBatch(); batch != null; batch = sequencer.pollBatch()) {
+            consumer.accept(batch);
+        }
     }
 }

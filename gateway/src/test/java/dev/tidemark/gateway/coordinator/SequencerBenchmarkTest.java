@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class SequencerBenchmarkTest {
     @Test
     void freightMixIsFoldedWithoutMismatches() throws InterruptedException {
-        SequencerMetrics metrics = SequencerBenchmark.replayRequests(new RequestRecorder(FreightMix.Kind.FREIGHT, 30, 15))
+        SequencerMetrics metrics = SequencerBenchmark.replayRequests(
+                        new RequestRecorder(FreightMix.Kind.FREIGHT, 30, 15))
                 .metrics();
 
         assertThat(metrics.transactions().count()).isGreaterThan(30 * 120);

@@ -53,6 +53,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private double faultProbability;
     private long workerDelayNanos;
     private long wallOffsetMicros = 1_000_000_000;
+    private long tickCount;
     private boolean wallClockFrozen;
     private long logDigest;
     private double shortPageProbability = 0.1;
@@ -216,7 +217,8 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             wallClockFrozen = platform.drawChance(0.3);
             wallOffsetMicros += platform.getRandom().nextLong(-1_000_000, 1_000_000);
         }
-        sequencer.expireReservations();
+        // After an empty slice, the folds of the next tick wait in the queue.
+        sequencer.resumeCommits(++tickCount % 3 == 0 ? 0 : Sequencer.FOLD_SLICE_STEPS);
         appendBatches();
         platform.schedule(TICK_NANOS, this::tick);
     }
@@ -232,7 +234,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             platform.schedule(platform.drawDelayNanos(REPLICATION_DELAY_NANOS), () -> {
                 if (proposer == sequencer) {
                     Batch oldest = batchesInFlight.remove();
-                    commit(oldest.entry());
+                    commit(oldest.assembleEntry());
                     oldest.completeRequests(new AppendResult.Committed());
                     appendBatches();
                 }
@@ -245,7 +247,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         int survivingCount = platform.getRandom().nextInt(batchesInFlight.size() + 1);
         for (Batch batch = batchesInFlight.poll(); batch != null; batch = batchesInFlight.poll()) {
             if (survivingCount-- > 0) {
-                commit(batch.entry());
+                commit(batch.assembleEntry());
             }
             batch.completeRequests(new AppendResult.Indeterminate());
         }
