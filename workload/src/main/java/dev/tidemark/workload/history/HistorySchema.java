@@ -55,6 +55,12 @@ final class HistorySchema {
                     "history_import_totals",
                     "SELECT account_id % 10 AS digit, count(*) AS row_count, sum(amount) AS total FROM history_imports GROUP BY 1"),
             new Relation(
+                    "history_group_weights",
+                    "SELECT a.group_id, count(*) AS flag_count, sum(f.weight) AS total FROM history_flags f JOIN history_accounts a ON a.id = f.account_id GROUP BY a.group_id"),
+            new Relation(
+                    "history_group_extremes",
+                    "SELECT a.group_id, min(f.id) AS first_id, max(f.weight) AS weight FROM history_flags f JOIN history_accounts a ON a.id = f.account_id GROUP BY a.group_id"),
+            new Relation(
                     "history_group_ages",
                     "SELECT a.group_id, sum(b.age) AS total FROM history_bulk b JOIN history_accounts a ON a.id = b.account_id GROUP BY a.group_id"));
 

@@ -154,6 +154,25 @@ final class StatementShapes {
                     "INSERT INTO history_audit SELECT {account}, sum(balance) FROM history_flagged WHERE account_id = {account} HAVING count(*) > 0 RETURNING amount"),
             of(
                     3,
+                    "UPDATE history_flags SET weight = {digit} WHERE id = {flag} AND (SELECT total FROM history_group_weights WHERE group_id = {group}) % 2 = 0"),
+            of(
+                    3,
+                    "INSERT INTO history_audit SELECT {account}, flag_count * 1000 + total FROM history_group_weights WHERE group_id = {group} RETURNING amount"),
+            of(
+                    2,
+                    "UPDATE history_accounts AS a SET balance = e.weight + e.first_id % 100 FROM history_group_extremes e WHERE e.group_id = a.group_id AND a.id = {account} RETURNING balance"),
+            of(
+                    2,
+                    "UPDATE history_bulk SET age = (SELECT coalesce(max(total), 0) % 100 FROM history_group_ages WHERE group_id = {group}) WHERE id = {bulk} RETURNING age"),
+            of(
+                    2,
+                    "INSERT INTO history_audit SELECT f.account_id, -f.id FROM history_flags f JOIN history_accounts a ON a.id = f.account_id WHERE a.group_id = {group} AND NOT EXISTS (SELECT 1 FROM history_audit d WHERE d.account_id = f.account_id AND d.amount = -f.id) RETURNING amount"),
+            // Unlike history_jobs, this queue is longer than the part of it that a claim carries.
+            of(
+                    3,
+                    "UPDATE history_bulk SET age = 50 + {digit} WHERE id = (SELECT id FROM history_bulk WHERE age < 50 ORDER BY id LIMIT 1) RETURNING id"),
+            of(
+                    3,
                     "INSERT INTO history_jobs (id, priority) SELECT coalesce(max(id), 0) + 1, {digit} FROM history_jobs RETURNING id"),
             of(
                     3,
@@ -233,6 +252,9 @@ final class StatementShapes {
                     "SELECT a.id, f.id FROM history_accounts a LEFT JOIN history_flags f ON f.account_id = a.id WHERE a.group_id = {group}"),
             of(20, "SELECT * FROM history_totals WHERE group_id = {group}"),
             of(5, "SELECT * FROM history_totals"),
+            of(15, "SELECT * FROM history_group_weights WHERE group_id = {group}"),
+            of(8, "SELECT * FROM history_group_extremes WHERE group_id = {group}"),
+            of(8, "SELECT * FROM history_group_ages WHERE group_id = {group}"),
             of(20, "SELECT * FROM history_flagged WHERE account_id = {account}"),
             of(15, "SELECT * FROM history_stored_flags WHERE account_id = {account}"),
             of(1, "SELECT count(*), sum(balance) FROM history_stored_flags"),
