@@ -29,6 +29,19 @@ in key order through the function. A LIMIT over constants stays unsorted, becaus
 `uuidv7()` is the exception: values that ascend need a rank and not a key. It keeps the counter for inputs that have an order. I first refused copies
 of such a subtree, and one of 70 random seeds ran into that; they now get a rank by window, which holds the rows in memory.
 
+## Order after a catch-up
+
+A sort yields its first rows in order and later changes after them, so a row that arrived during a catch-up got the highest identity value.
+
+| Option | Why not, or why |
+|---|---|
+| Evaluate again from scratch | Small statements do. A large one would never commit under steady writes |
+| Renumber from the first misplaced row | Each random insertion stages half of the statement again, which no reservation covers |
+| The same, and after 1,024 renumbered rows spread all rows over twice as many values | Chosen. Later rows find a free value nearby. 30 catch-ups of 20,000 rows cost under 60,000 updates (`DataflowCostTest`) |
+
+RETURNING needs no renumbering: its rows carry their sort keys, and are sorted when they are sent. My first version left ties unordered,
+and the test then found identity values that disagreed with RETURNING among equal keys. Both now use the total order.
+
 ## Wrong guesses
 
 - I first meant to add the outer row's identity in the decorrelator. It cannot tell `x IN (SELECT random() ...)`, which it sees as correlated, from a subquery that

@@ -1,10 +1,13 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.format.RowReference;
+import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.sequencer.Batch;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
@@ -66,6 +69,17 @@ public final class TestLog implements LogFeed {
         }
         chunks.forEach((partition, chunk) ->
                 addRecord(partition, new PartitionRecord.Chunk(stageId, table.id(), Bytes.wrap(chunk.toByteArray()))));
+    }
+
+    /** Adds what a worker has computed from one page. */
+    public synchronized void addEncodedChanges(long stageId, EncodedChanges changes) {
+        changes.chunks()
+                .forEach(chunk -> addRecord(
+                        chunk.partition(), new PartitionRecord.Chunk(stageId, chunk.tableId(), chunk.updates())));
+        if (changes.reference()
+                instanceof SequencerRequest.ChunkReference(int partition, int tableId, RowReference rows)) {
+            addRecord(partition, new PartitionRecord.ReferencedChunk(stageId, tableId, rows));
+        }
     }
 
     /** Appends an entry with the records that were added and {@code controlRecords}, and returns its last timestamp. */

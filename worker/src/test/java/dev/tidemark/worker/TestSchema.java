@@ -1,11 +1,14 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.SystemTables;
@@ -18,6 +21,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -70,6 +74,20 @@ public final class TestSchema {
     public static TableDefinition defineIndexedItems(int column) {
         var index = new TableDefinition.Index(FIRST_FREE_ID, "index", List.of(column));
         return defineItems(ITEM_COLUMNS, List.of(index), List.of());
+    }
+
+    /** Returns the request for one page of a DELETE of the rows that {@code spec} selects from {@code table}. */
+    public static WorkerProtocol.ReadRequest createDeleteRequest(
+            TableDefinition table, ReadSpec spec, WorkerProtocol.PartitionCursor cursor, long timestamp) {
+        List<Expression> columns = IntStream.range(0, table.columns().size())
+                .<Expression>mapToObj(index ->
+                        new Expression.Column(index, table.columns().get(index).type()))
+                .toList();
+        Expression noRow = new Expression.Constant(null, SqlType.RECORD);
+        Expression output = new Expression.Tuple(
+                List.of(new Expression.Tuple(columns, SqlType.RECORD), noRow, noRow), SqlType.RECORD);
+        RowLocalWrite write = new RowLocalWrite(List.of(new RowLocalWrite.Step(output, false)), table, 0);
+        return new WorkerProtocol.ReadRequest(spec, List.of(cursor), null, timestamp, false, columns.size(), write);
     }
 
     public static ControlRecord createCatalogChange(TableDefinition... userTables) {

@@ -22,6 +22,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs whole workers on an in-memory network, and damages, truncates and moves what they store. */
 class WorkerRecoveryTest {
@@ -101,6 +105,39 @@ class WorkerRecoveryTest {
         assertItems(3, ROW_COUNT);
         log.appendEntry(new ControlRecord.StageCommitted(STAGE_ID));
         assertItems(3, 2 * ROW_COUNT);
+    }
+
+    /** A new worker either replays the references with the whole log, or copies the chunks that a peer has derived from them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newWorkerReproducesAStageOfReferences(boolean isLogTruncated) {
+        ReadSpec spec = ReadSpec.of(
+                ITEMS_ID, new KeyCondition.Range(List.of(TestSchema.ID), KeyCodec.encode(10L), KeyCodec.encode(null)));
+        Queue<WorkerProtocol.PartitionCursor> cursors = new ArrayDeque<>(getStartCursors());
+        while (!cursors.isEmpty()) {
+            var request = TestSchema.createDeleteRequest(ITEMS, spec, cursors.remove(), log.getLastTimestamp());
+            var page = (WorkerProtocol.Rows) client.call(getAddress(1), WorkerProtocol.READ, request, 30_000)
+                    .join();
+            assertThat(page.changes().chunks()).isEmpty();
+            log.addEncodedChanges(STAGE_ID, page.changes());
+            log.addChunk(
+                    STAGE_ID,
+                    ITEMS,
+                    page.updates().stream()
+                            .map(update -> new Update(update.row(), -1))
+                            .toList());
+            cursors.addAll(page.unfinished());
+        }
+        log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getNextTimestamp()));
+        if (isLogTruncated) {
+            checkpointAndTruncate();
+        }
+        assignPartitions(1, 2, 3);
+        startWorker(3);
+        assertItems(3, ROW_COUNT);
+
+        log.appendEntry(new ControlRecord.StageCommitted(STAGE_ID));
+        List.of(1, 2, 3).forEach(nodeId -> assertItems(nodeId, 10));
     }
 
     @Test

@@ -1,8 +1,8 @@
 package dev.tidemark.commit.change;
 
 import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.LogFormat;
-import dev.tidemark.commit.protocol.KeyBounds;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.ByteWriter;
@@ -94,7 +94,7 @@ public final class ChunkBuffers {
         return writers[partition];
     }
 
-    private void extendKeyBounds(int tableId, Bytes key) {
+    void extendKeyBounds(int tableId, Bytes key) {
         keyBounds.put(tableId, KeyBounds.extend(keyBounds.get(tableId), key));
     }
 

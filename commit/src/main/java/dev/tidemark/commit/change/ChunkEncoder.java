@@ -1,6 +1,7 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.commit.protocol.KeyBounds;
+import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a {@link RowLocalWrite} on one page of its scan, so that the gateway only forwards bytes. Rows that fail, and
@@ -30,32 +32,54 @@ public final class ChunkEncoder {
     private final Map<Integer, KeyBounds> newKeyBounds = new TreeMap<>();
     private final List<Row> returningRows = new ArrayList<>();
     private final EffectBuilder effect;
+    private final @Nullable RetractionEncoder retractions;
+    private int rowIndex;
     private long returningBytes;
 
-    private ChunkEncoder(RowLocalWrite write, int partitionCount) {
+    private ChunkEncoder(RowLocalWrite write, int partitionCount, @Nullable RetractionEncoder retractions) {
+        this.retractions = retractions;
         effect = new EffectBuilder(write.target(), (row, _) -> addReturningRow(row), this::addUpdate);
         evaluator = RowLocalWrite.compileSteps(write.steps());
         buffers = new ChunkBuffers(partitionCount, Integer.MAX_VALUE);
     }
 
-    /** Returns {@code page} with changes in place of the rows that it evaluates until {@code hasTimedOut}. */
+    /**
+     * Returns {@code page} with changes in place of the rows that it evaluates until {@code hasTimedOut}.
+     *
+     * @param positions null if the rows cannot be staged by reference
+     */
     public static WorkerProtocol.Rows encodePage(
-            WorkerProtocol.Rows page, RowLocalWrite write, int partitionCount, BooleanSupplier hasTimedOut) {
-        ChunkEncoder encoder = new ChunkEncoder(write, partitionCount);
+            WorkerProtocol.Rows page,
+            @Nullable ScanPositions positions,
+            RowLocalWrite write,
+            int partitionCount,
+            BooleanSupplier hasTimedOut) {
+        ChunkEncoder encoder = new ChunkEncoder(
+                write,
+                partitionCount,
+                positions == null ? null : new RetractionEncoder(write.target().id(), positions, page.updates()));
+        List<Update> remaining = encoder.encodeRows(page.updates(), hasTimedOut);
+        return new WorkerProtocol.Rows(
+                remaining,
+                List.of(),
+                page.unfinished(),
+                page.scannedRowCount(),
+                encoder.getChanges(write.minReferencedBytes()));
+    }
+
+    /** Returns the rows that it has not evaluated. */
+    private List<Update> encodeRows(List<Update> rows, BooleanSupplier hasTimedOut) {
         List<Update> remaining = new ArrayList<>();
-        int index = 0;
-        while (index < page.updates().size() && !encoder.isFull()) {
-            Update update = page.updates().get(index++);
-            if (!encoder.tryEncodeRow(update.row())) {
-                remaining.add(update);
+        while (rowIndex < rows.size() && !isFull()) {
+            if (!tryEncodeRow(rows.get(rowIndex).row())) {
+                remaining.add(rows.get(rowIndex));
             }
-            if (index % ROWS_PER_TIMEOUT_CHECK == 0 && hasTimedOut.getAsBoolean()) {
+            if (++rowIndex % ROWS_PER_TIMEOUT_CHECK == 0 && hasTimedOut.getAsBoolean()) {
                 break;
             }
         }
-        remaining.addAll(page.updates().subList(index, page.updates().size()));
-        return new WorkerProtocol.Rows(
-                remaining, List.of(), page.unfinished(), page.scannedRowCount(), encoder.getChanges());
+        remaining.addAll(rows.subList(rowIndex, rows.size()));
+        return remaining;
     }
 
     private boolean isFull() {
@@ -86,14 +110,21 @@ public final class ChunkEncoder {
     }
 
     private void addUpdate(TableUpdate update) {
-        buffers.add(update);
+        if (retractions != null && retractions.tryAdd(update, rowIndex)) {
+            buffers.extendKeyBounds(update.tableId(), update.key());
+        } else {
+            buffers.add(update);
+        }
         if (update.isNewKey()) {
             newKeyBounds.put(update.tableId(), KeyBounds.extend(newKeyBounds.get(update.tableId()), update.key()));
         }
     }
 
-    private EncodedChanges getChanges() {
+    private EncodedChanges getChanges(int minReferencedBytes) {
+        List<SequencerRequest.ChunkData> chunks = buffers.copyChunks();
+        SequencerRequest.ChunkReference reference =
+                retractions == null ? null : retractions.finish(minReferencedBytes, chunks);
         return new EncodedChanges(
-                buffers.copyChunks(), buffers.getKeyBounds(), newKeyBounds, effect.getRowCount(), returningRows);
+                chunks, reference, buffers.getKeyBounds(), newKeyBounds, effect.getRowCount(), returningRows);
     }
 }

@@ -8,6 +8,8 @@ import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.DataflowPlan;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.StatementPlan;
@@ -29,6 +31,7 @@ public final class ExecutablePlan {
     private final Set<String> settingNames;
     private final int resultTypeHash;
     private final WriteStrategy writeStrategy;
+    private final boolean callsSleep;
     private final boolean singleScanQuery;
     private final boolean readsFewRows;
     private final boolean pointAccess;
@@ -43,6 +46,10 @@ public final class ExecutablePlan {
         settingNames = Plans.collectSettings(plan.source());
         resultTypeHash = hashTypes(listResultTypes(plan));
         writeStrategy = WriteStrategy.choose(plan, dataflow);
+        callsSleep = Plans.containsNode(
+                plan.source(),
+                node -> Plans.listOwnExpressions(node).stream()
+                        .anyMatch(expression -> Expressions.containsNode(expression, Sleep::isCall)));
         singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
         pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, catalog));
         readsFewRows = dataflow.isIndexed() || isTotal(plan.source());
@@ -82,6 +89,11 @@ public final class ExecutablePlan {
 
     public WriteStrategy getWriteStrategy() {
         return writeStrategy;
+    }
+
+    /** Returns whether the statement calls {@code pg_sleep}, which only its session may do. */
+    public boolean callsSleep() {
+        return callsSleep;
     }
 
     /** Returns whether the statement is a query that only filters and projects one scan. */

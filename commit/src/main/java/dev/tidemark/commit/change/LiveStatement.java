@@ -248,8 +248,7 @@ public final class LiveStatement implements AutoCloseable {
         hydrated = true;
     }
 
-    /** Evaluates the statement. {@code onReleased} runs once if that outgrows the memory for updates. */
-    void hydrate(long timestamp, TransactionHost host, ChangeListener newListener, Runnable onReleased) {
+    void hydrate(long timestamp, TransactionHost host, ChangeListener newListener) {
         listener = newListener;
         DataflowPlan.Mode mode = readsTables() ? DataflowPlan.Mode.LIVE : DataflowPlan.Mode.ONE_SHOT;
         Dataflow started = Objects.requireNonNull(plan).getDataflow().start(new StatementEnvironment(host), mode);
@@ -260,11 +259,9 @@ public final class LiveStatement implements AutoCloseable {
         try (UpdateCursor cursor = started.hydrate(timestamp)) {
             // No later update can retract the error of a blind statement, so the rest of its input is not needed.
             for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
-                boolean hadUpdates = updates != null;
+
                 batch.forEach(this::addOutput);
-                if (hadUpdates && updates == null) {
-                    onReleased.run();
-                }
+
                 if (!readsTables() && !started.getErrors().isEmpty()) {
                     break;
                 }

@@ -148,7 +148,7 @@ public final class LiveTransaction implements AutoCloseable {
         SizeBudget resultBudget = host.getLimits().createQueryBudget();
         query.setSource(createSource(source, overlay));
         query.enableDigest();
-        if (!source.tryCarryingQuery(query, () -> query.hydrate(timestamp, host, resultBudget::addOrThrow, () -> {}))) {
+        if (!source.tryCarryingQuery(query, () -> query.hydrate(timestamp, host, resultBudget::addOrThrow))) {
             return null;
         }
         finishStatement(query);
@@ -382,11 +382,10 @@ public final class LiveTransaction implements AutoCloseable {
 
     private void hydrateIfNecessary(LiveStatement statement) {
         if (!statement.isHydrated()) {
-            try {
-                statement.hydrate(timestamp, host, router, () -> delegateIfRowLocal(statement));
-            } finally {
-                host.endDelegation();
+            if (mayRunOnWorkers(statement)) {
+                statement.setSource(new RowLocalSource(statement, source, host));
             }
+            statement.hydrate(timestamp, host, router);
         }
         if (mustStaySmall && !isSmall()) {
             throw new TooLargeException();
@@ -394,15 +393,13 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     /** Workers see only committed rows, so they can evaluate only the first write. */
-    private void delegateIfRowLocal(LiveStatement statement) {
-        RowLocalWrite write =
-                statements.stream().takeWhile(earlier -> earlier != statement).allMatch(LiveStatement::isQuery)
-                        ? RowLocalWrite.bindContext(Objects.requireNonNull(statement.getPlan()), statement.getContext())
-                        : null;
-        if (write != null) {
-            source.stopCarryingRows();
-            host.startDelegation(write, statement::addEncodedChanges);
-        }
+    private boolean mayRunOnWorkers(LiveStatement statement) {
+        ExecutablePlan plan = Objects.requireNonNull(statement.getPlan());
+        return plan.getWriteStrategy() instanceof WriteStrategy.RowLocal
+                && !plan.callsSleep()
+                && !plan.isPointAccess()
+                && !mustStaySmall
+                && statements.subList(0, succeededCount).stream().allMatch(LiveStatement::isQuery);
     }
 
     private void finishStatement(LiveStatement statement) {

@@ -1,6 +1,6 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.commit.protocol.KeyBounds;
+import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;

@@ -38,7 +38,7 @@ final class RecordingSource implements DataSource {
     private final MemoryContext memory;
     private ReadSet uncarriedReads = new ReadSet();
     private long currentTimestamp;
-    private boolean carriesRows = true;
+
     private boolean inQuery;
     /** The updates of some reads in the catch-up that is running, by key. */
     private final WorkingSet prefetchedChanges = new WorkingSet();
@@ -63,13 +63,8 @@ final class RecordingSource implements DataSource {
         return uncarriedReads;
     }
 
-    /** Keeps the open and all later reads out of the working set, because some of their rows will not pass through here. */
-    void stopCarryingRows() {
-        carriesRows = false;
-    }
-
     boolean hasRoomForQuery() {
-        return carriesRows && queryBudget.hasRoomFor(2, 0) && budget.hasRoomFor(1, 0);
+        return queryBudget.hasRoomFor(2, 0) && budget.hasRoomFor(1, 0);
     }
 
     /**
@@ -193,7 +188,7 @@ final class RecordingSource implements DataSource {
     }
 
     /** {@code opener} reads the part of {@code spec} that the working set lacks. */
-    private UpdateCursor recordRead(ReadSpec spec, long timestamp, Function<ReadSpec, UpdateCursor> opener) {
+    UpdateCursor recordRead(ReadSpec spec, long timestamp, Function<ReadSpec, UpdateCursor> opener) {
         // Updates cannot be applied to the first rows of a selection, so the working set holds them only as a hint.
         if (timestamp != currentTimestamp || (spec.reduction() instanceof ReadSpec.TopRows top && !top.isHint())) {
             if (inQuery) {
@@ -318,8 +313,7 @@ final class RecordingSource implements DataSource {
                 batch.forEach(update -> fetchedBytes += update.row().getEncoded().length);
             }
             int rowCount = Math.max(rows.size(), WorkingSet.getKeys(spec).size());
-            if (!carriesRows
-                    || !budget.hasRoomFor(rowCount, fetchedBytes)
+            if (!budget.hasRoomFor(rowCount, fetchedBytes)
                     || (inQuery && !queryBudget.hasRoomFor(rowCount, fetchedBytes))) {
                 stopCarrying();
                 if ((mustStaySmall || inQuery) && isDependency) {

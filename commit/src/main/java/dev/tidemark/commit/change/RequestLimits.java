@@ -11,6 +11,11 @@ public record RequestLimits(int maxRowCount, int maxBytes, int chunkBytes) {
     /** Keeps the sequencer's time per request, and the replication time of an entry, to a few milliseconds. */
     public static final RequestLimits DEFAULT = new RequestLimits(8192, 1 << 20, 256 << 10);
 
+    /** Returns the size of the retractions of one page from which they are staged by reference. */
+    int getMinReferencedBytes() {
+        return chunkBytes / 32;
+    }
+
     SizeBudget createBudget() {
         return new SizeBudget(maxRowCount, maxBytes);
     }

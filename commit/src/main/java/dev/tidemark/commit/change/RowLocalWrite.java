@@ -7,7 +7,6 @@ import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.view.LinearPlan;
@@ -19,22 +18,19 @@ import org.jspecify.annotations.Nullable;
  * A write whose plan only filters and projects one scan, in a form that workers evaluate with a {@link ChunkEncoder}.
  *
  * @param steps the plan's operators in order. They are not merged, so a row fails here exactly if it fails in the dataflow.
+ * @param minReferencedBytes smaller retractions of one page are staged as rows
  */
-public record RowLocalWrite(List<Step> steps, TableDefinition target) {
+public record RowLocalWrite(List<Step> steps, TableDefinition target, int minReferencedBytes) {
     /** A predicate, or a tuple that replaces the row. It needs no statement context. */
     public record Step(Expression expression, boolean isFilter) {}
 
-    /** Returns null if {@code plan} is not row-local, or has to be evaluated by its session. */
-    static @Nullable RowLocalWrite bindContext(ExecutablePlan plan, StatementContext context) {
-        if (!(plan.getWriteStrategy() instanceof WriteStrategy.RowLocal strategy)
-                || strategy.steps().stream()
-                        .anyMatch(step -> Expressions.containsNode(step.expression(), Sleep::isCall))) {
-            return null;
-        }
+    /** Binds {@code plan}, whose strategy must be {@link WriteStrategy.RowLocal}. */
+    static RowLocalWrite bindContext(ExecutablePlan plan, StatementContext context, RequestLimits limits) {
+        WriteStrategy.RowLocal strategy = (WriteStrategy.RowLocal) plan.getWriteStrategy();
         List<Step> steps = strategy.steps().stream()
                 .map(step -> new Step(Expressions.bindContext(step.expression(), context), step.isFilter()))
                 .toList();
-        return new RowLocalWrite(steps, Objects.requireNonNull(plan.getTargetTable()));
+        return new RowLocalWrite(steps, Objects.requireNonNull(plan.getTargetTable()), limits.getMinReferencedBytes());
     }
 
     /** Returns a function from a scanned row to the output row of {@code steps}, which is null if a filter rejects it. */

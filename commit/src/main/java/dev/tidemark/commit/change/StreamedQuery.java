@@ -93,7 +93,7 @@ public final class StreamedQuery {
             statement.setSource(source);
             if (needsDigest()) {
                 statement.setReceived(received);
-                statement.hydrate(timestamp, host, LiveStatement.ChangeListener.NONE, () -> {});
+                statement.hydrate(timestamp, host, LiveStatement.ChangeListener.NONE);
                 return statement.givesReceivedResult(statement.findDataflowError());
             }
             // A resumed dataflow yields only the changes of the rows and errors, so the expected result is empty.

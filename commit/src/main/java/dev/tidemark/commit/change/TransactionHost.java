@@ -5,8 +5,9 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link LiveTransaction} needs from the node that runs it. A host that lacks something throws {@link TooLargeException}. */
@@ -27,13 +28,11 @@ public interface TransactionHost {
     /** Notes that the updates which are staged from now on belong to the second transaction. Repeating it has no effect. */
     default void beginSecondTransaction() {}
 
-    /**
-     * Lets workers evaluate {@code write} on further pages of its scan, until {@link #endDelegation}. The host stages their
-     * changes and passes them to {@code listener}. A host that does nothing keeps delivering all rows.
-     */
-    default void startDelegation(RowLocalWrite write, Consumer<EncodedChanges> listener) {}
-
-    default void endDelegation() {}
+    /** Starts a read of {@code spec} whose rest the workers can evaluate. It is called only for transactions that may be staged. */
+    default StageableScan openScan(ReadSpec spec, long timestamp) {
+        UpdateCursor rows = getSource().read(spec, timestamp);
+        return new StageableScan(rows, (_, _) -> rows);
+    }
 
     /** Returns the 23505 error that the staged updates would cause right after {@code timestamp}, if any. */
     @Nullable

@@ -27,4 +27,8 @@ public sealed interface PartitionRecord {
             return -stageId;
         }
     }
+
+    /** A {@link Chunk} whose updates each replica derives from its own rows. The timestamp of {@code rows} is not below {@code since}. */
+    @Tag(1)
+    record ReferencedChunk(long stageId, int tableId, RowReference rows) implements PartitionRecord {}
 }

@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.CarriedRead;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.WorkingSet;
+import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;

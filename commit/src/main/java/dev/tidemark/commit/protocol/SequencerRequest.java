@@ -1,6 +1,7 @@
 package dev.tidemark.commit.protocol;
 
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.RowReference;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
 import java.util.List;
@@ -43,7 +44,8 @@ public sealed interface SequencerRequest
      *
      * @param isSecondPart whether they belong to the second of two transactions that the stage holds
      */
-    record AppendChunk(long stageId, int sequence, List<ChunkData> chunks, boolean isSecondPart)
+    record AppendChunk(
+            long stageId, int sequence, List<ChunkData> chunks, List<ChunkReference> references, boolean isSecondPart)
             implements SequencerRequest {}
 
     /** Hands out the next {@code count} values of a sequence. The value of the response is the first of them. */
@@ -54,4 +56,7 @@ public sealed interface SequencerRequest
 
     /** The staged updates of one table in one partition, as {@link LogFormat#writeUpdate} wrote them. */
     record ChunkData(int partition, int tableId, Bytes updates) {}
+
+    /** Staged retractions of one table in one partition, which its replicas derive. */
+    record ChunkReference(int partition, int tableId, RowReference rows) {}
 }

@@ -19,7 +19,7 @@ public final class WorkerProtocol {
     public static final Endpoint<ValidateStage, ReadResponse> VALIDATE_STAGE =
             Endpoint.of("worker.validate-stage", Lane.BULK, ValidateStage.class, ReadResponse.class);
 
-    /** Answers with empty {@link Rows} once the commit of a stage would not stall this worker. No result depends on it. */
+    /** Answers with empty {@link Rows} once the work is done, or fails with XX001 if a derived chunk has the wrong checksum. */
     public static final Endpoint<PrepareStage, ReadResponse> PREPARE_STAGE =
             Endpoint.of("worker.prepare-stage", Lane.BULK, PrepareStage.class, ReadResponse.class);
 
@@ -32,7 +32,7 @@ public final class WorkerProtocol {
      * @param afterTimestamp null to read the rows at {@code timestamp}; otherwise the changes since this timestamp
      * @param withTimestamps whether changes are returned per transaction, with their timestamps
      * @param columnCount the width to which rows are padded or cut, that of the reader's catalog; 0 for any
-     * @param write what to evaluate on the rows at {@code timestamp}, for {@link Rows#changes}. Not for a first page.
+     * @param write what to evaluate on the rows at {@code timestamp}, for {@link Rows#changes}.
      */
     public record ReadRequest(
             ReadSpec spec,
@@ -73,8 +73,14 @@ public final class WorkerProtocol {
             int tableId,
             List<Bytes> stagedKeys) {}
 
-    /** Asks a worker to sort, in all of its replicas, the chunks that were appended up to {@code chunkTimestamp}. */
-    public record PrepareStage(long stageId, long chunkTimestamp) {}
+    /**
+     * Asks a worker to derive and sort the chunks that were appended up to {@code chunkTimestamp}, so that a commit would not stall it.
+     *
+     * @param partition the replica that must do so, or null for all that the worker serves
+     * @param includesPartialBatches false to wait only for the batches that are full
+     */
+    public record PrepareStage(
+            long stageId, long chunkTimestamp, @Nullable Integer partition, boolean includesPartialBatches) {}
 
     /** The answer of a worker. */
     public sealed interface ReadResponse {}

@@ -89,6 +89,12 @@ final class EntryWriter {
                 writer -> writer.addChunk(stageId, chunk), chunk.updates().getLength()));
     }
 
+    void appendReferences(long stageId, List<SequencerRequest.ChunkReference> references) {
+        references.forEach(reference -> builder.addPart(
+                writer -> writer.addReference(stageId, reference),
+                reference.rows().skippedRows().getLength()));
+    }
+
     /** Appends the transactions of {@code request} up to its last commit point that {@code result} reaches, and returns their timestamps. */
     List<Long> appendTransactions(CommitRequest request, FoldEvaluator.Result result) {
         List<TransactionEnd> transactions = request.transactions();

@@ -26,6 +26,12 @@ final class SectionWriter {
     /** By partition, the changes of a table whose record has not been started yet. All are 0 between calls. */
     private int[] changeCounts = new int[0];
 
+    void addReference(long stageId, SequencerRequest.ChunkReference reference) {
+        LogFormat.writePartitionRecord(
+                getSection(reference.partition()),
+                new PartitionRecord.ReferencedChunk(stageId, reference.tableId(), reference.rows()));
+    }
+
     void addChunk(long stageId, SequencerRequest.ChunkData chunk) {
         LogFormat.writePartitionRecord(
                 getSection(chunk.partition()), new PartitionRecord.Chunk(stageId, chunk.tableId(), chunk.updates()));

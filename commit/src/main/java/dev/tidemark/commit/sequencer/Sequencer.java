@@ -346,12 +346,19 @@ public final class Sequencer {
             return refuseDroppedStage();
         }
         if (!stage.hasChunk(request.sequence())) {
+            // A replica discards no history at or above the since of the entry that it applies, also on replay.
+            long since = entryWriter.getState().since();
+            if (request.references().stream()
+                    .anyMatch(reference -> reference.rows().timestamp() < since)) {
+                return createRefusal(
+                        SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: the oldest readable timestamp is " + since);
+            }
             metrics.chunks().increment();
-            entryWriter.appendChunks(
-                    request.isSecondPart()
-                            ? PartitionRecord.Chunk.getSecondPartId(request.stageId())
-                            : request.stageId(),
-                    request.chunks());
+            long partId = request.isSecondPart()
+                    ? PartitionRecord.Chunk.getSecondPartId(request.stageId())
+                    : request.stageId();
+            entryWriter.appendChunks(partId, request.chunks());
+            entryWriter.appendReferences(partId, request.references());
             entryWriter.appendControl(new ControlRecord.ChunkAppended(request.stageId(), request.sequence()));
         }
         return new Done(entryWriter.takeTimestamp(), 0);

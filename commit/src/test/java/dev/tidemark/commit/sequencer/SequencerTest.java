@@ -5,6 +5,8 @@ import static dev.tidemark.commit.sequencer.SequencerFixture.selectKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.format.RowReference;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerRequest;
@@ -18,6 +20,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -191,6 +194,28 @@ class SequencerTest {
         appendChunk(stageId, 0);
         log.changeLeader();
         appendChunk(stageId, 0);
+        assertThat(log.listRecords()).hasSize(1);
+    }
+
+    @Test
+    void referenceToDiscardedHistoryIsRefused() {
+        long stageId = log.openStage();
+        log.submit(new SequencerRequest.Propose(ControlRecord.RetentionAdvanced.ofHistory(stageId)));
+        KeyBounds keys = new KeyBounds(Bytes.EMPTY, Bytes.EMPTY);
+        LongFunction<SequencerResponse> appender = timestamp -> log.submit(new SequencerRequest.AppendChunk(
+                        stageId,
+                        0,
+                        List.of(),
+                        List.of(new SequencerRequest.ChunkReference(
+                                0,
+                                SequencerFixture.TABLE.id(),
+                                new RowReference(timestamp, List.of(0), keys, keys, 0, Bytes.EMPTY, 1, 0, 0))),
+                        false))
+                .getNow(null);
+
+        assertThat(appender.apply(stageId - 1)).isInstanceOf(Refused.class);
+        assertThat(log.listRecords()).isEmpty();
+        assertThat(appender.apply(stageId)).isInstanceOf(SequencerResponse.Done.class);
         assertThat(log.listRecords()).hasSize(1);
     }
 
@@ -377,6 +402,7 @@ class SequencerTest {
                 stageId,
                 sequence,
                 List.of(new SequencerRequest.ChunkData(0, SequencerFixture.TABLE.id(), Bytes.EMPTY)),
+                List.of(),
                 false));
     }
 

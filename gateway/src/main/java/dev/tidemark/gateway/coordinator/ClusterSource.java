@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.cluster.Topology;
@@ -27,7 +26,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -54,10 +52,6 @@ public final class ClusterSource implements DataSource {
     private final Supplier<Catalog> catalog;
     private final AtomicLong scannedRowCount = new AtomicLong();
     private final AtomicLong changeCount = new AtomicLong();
-    private @Nullable Delegation delegation;
-
-    /** Makes workers evaluate {@code write} on the pages of its scan. {@code listener} runs on the thread that reads them. */
-    record Delegation(RowLocalWrite write, Consumer<EncodedChanges> listener) {}
 
     ClusterSource(
             Transport transport,
@@ -167,7 +161,7 @@ public final class ClusterSource implements DataSource {
 
     @Override
     public boolean isThreadSafe() {
-        return delegation == null;
+        return true;
     }
 
     /** Returns the changes in {@code (afterTimestamp, timestamp]}, per transaction. */
@@ -185,23 +179,20 @@ public final class ClusterSource implements DataSource {
         return changeCount.get();
     }
 
-    /** Applies to the pages that are requested from now on. It may be cleared only after the scan's cursor is closed. */
-    void setDelegation(@Nullable Delegation newDelegation) {
-        delegation = newDelegation;
+    /** Starts to read {@code spec} at {@code timestamp} for a row-local write. */
+    Scan openScan(ReadSpec spec, long timestamp) {
+        return new Scan(spec, timestamp);
     }
 
-    /** Returns a staged row whose key would not be unique, or null. {@code requests} creates the request of a partition. */
-    @Nullable
-    Update validateStage(Set<Integer> partitions, IntFunction<WorkerProtocol.ValidateStage> requests) {
+    /** Sends one replica of each of {@code partitions} the request that {@code requests} creates, and returns any row of the answers, or null. */
+    <Q> @Nullable Update checkStage(
+            Endpoint<Q, WorkerProtocol.ReadResponse> endpoint, Set<Integer> partitions, IntFunction<Q> requests) {
         try (WorkerCall call = new WorkerCall(
                 context,
                 partitions,
                 true,
                 (worker, cursors, _) -> transport.call(
-                        worker,
-                        WorkerProtocol.VALIDATE_STAGE,
-                        requests.apply(cursors.getFirst().partition()),
-                        VALIDATION_TIMEOUT_MILLIS))) {
+                        worker, endpoint, requests.apply(cursors.getFirst().partition()), VALIDATION_TIMEOUT_MILLIS))) {
             for (WorkerProtocol.Rows rows = call.next(); rows != null; rows = call.next()) {
                 if (!rows.updates().isEmpty()) {
                     return rows.updates().getFirst();
@@ -213,6 +204,16 @@ public final class ClusterSource implements DataSource {
 
     private HistoryCursor openCursor(
             ReadSpec spec, @Nullable Long afterTimestamp, long timestamp, boolean withTimestamps) {
+        return new Cursor(
+                startRead(spec, afterTimestamp, timestamp, withTimestamps, () -> null), afterTimestamp != null);
+    }
+
+    private WorkerCall startRead(
+            ReadSpec spec,
+            @Nullable Long afterTimestamp,
+            long timestamp,
+            boolean withTimestamps,
+            Supplier<@Nullable RowLocalWrite> write) {
         TableDefinition table = catalog.get().getTable(spec.tableId());
         int partitionCount = context.topology().get().getPartitionCount();
         Set<Bytes> primaryKeys = spec.reduction() == null ? Updates.findPrimaryKeys(spec, table) : null;
@@ -221,33 +222,21 @@ public final class ClusterSource implements DataSource {
         Collection<Integer> partitions = keysByPartition != null
                 ? keysByPartition.keySet()
                 : IntStream.range(0, partitionCount).boxed().toList();
-        WorkerCall call =
-                new WorkerCall(context, partitions, isBulk(spec, afterTimestamp), (worker, cursors, isBulk) -> {
-                    ReadSpec workerSpec = keysByPartition == null || cursors.size() == keysByPartition.size()
-                            ? spec
-                            : spec.withCondition(
-                                    new KeyCondition.Equal(table.primaryKey(), collectKeys(keysByPartition, cursors)));
-                    WorkerProtocol.ReadRequest request = new WorkerProtocol.ReadRequest(
-                            workerSpec,
-                            cursors,
-                            afterTimestamp,
-                            timestamp,
-                            withTimestamps,
-                            table.columns().size(),
-                            afterTimestamp == null ? findDelegatedWrite(spec, cursors) : null);
-                    return transport.call(
-                            worker, isBulk ? BULK_READ : WorkerProtocol.READ, request, READ_TIMEOUT_MILLIS);
-                });
-        return new Cursor(call, afterTimestamp != null);
-    }
-
-    /** A worker may serve a first page on a network thread, so that page is never evaluated there. */
-    private @Nullable RowLocalWrite findDelegatedWrite(ReadSpec spec, List<PartitionCursor> cursors) {
-        return delegation != null
-                        && spec.reduction() == null
-                        && cursors.getFirst().token().getLength() > 0
-                ? delegation.write()
-                : null;
+        return new WorkerCall(context, partitions, isBulk(spec, afterTimestamp), (worker, cursors, isBulk) -> {
+            ReadSpec workerSpec = keysByPartition == null || cursors.size() == keysByPartition.size()
+                    ? spec
+                    : spec.withCondition(
+                            new KeyCondition.Equal(table.primaryKey(), collectKeys(keysByPartition, cursors)));
+            WorkerProtocol.ReadRequest request = new WorkerProtocol.ReadRequest(
+                    workerSpec,
+                    cursors,
+                    afterTimestamp,
+                    timestamp,
+                    withTimestamps,
+                    table.columns().size(),
+                    write.get());
+            return transport.call(worker, isBulk ? BULK_READ : WorkerProtocol.READ, request, READ_TIMEOUT_MILLIS);
+        });
     }
 
     /** Returns whether the read is known to be large. Any other becomes a bulk read when its first page is not its last. */
@@ -275,6 +264,42 @@ public final class ClusterSource implements DataSource {
         return keys;
     }
 
+    /** The rows of a read, of which the workers can evaluate those that have not been returned. */
+    final class Scan implements UpdateCursor {
+        private final WorkerCall call;
+        private @Nullable RowLocalWrite write;
+
+        private Scan(ReadSpec spec, long timestamp) {
+            call = startRead(spec, null, timestamp, false, () -> write);
+        }
+
+        @Override
+        public @Nullable List<Update> next() {
+            WorkerProtocol.Rows page = readPage();
+            return page == null ? null : page.updates();
+        }
+
+        /** Passes each remaining page to {@code consumer}, after its worker has evaluated {@code newWrite} on it. */
+        void evaluateRemainingPages(RowLocalWrite newWrite, Consumer<WorkerProtocol.Rows> consumer) {
+            write = newWrite;
+            call.repeatPendingRequests();
+            for (WorkerProtocol.Rows page = readPage(); page != null; page = readPage()) {
+                consumer.accept(page);
+            }
+        }
+
+        private WorkerProtocol.@Nullable Rows readPage() {
+            WorkerProtocol.Rows page = call.next();
+            scannedRowCount.addAndGet(page == null ? 0 : page.scannedRowCount());
+            return page;
+        }
+
+        @Override
+        public void close() {
+            call.close();
+        }
+    }
+
     private final class Cursor implements HistoryCursor {
         private final boolean readsChanges;
         private @Nullable WorkerCall call;
@@ -296,9 +321,7 @@ public final class ClusterSource implements DataSource {
             } else {
                 scannedRowCount.addAndGet(rows.scannedRowCount());
             }
-            if (rows.changes() != null) {
-                Objects.requireNonNull(delegation).listener().accept(rows.changes());
-            }
+
             timestamps = rows.timestamps();
             return rows.updates();
         }

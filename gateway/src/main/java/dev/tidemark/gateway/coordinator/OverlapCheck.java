@@ -7,10 +7,7 @@ import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
-import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +78,8 @@ final class OverlapCheck {
                 .filter(update -> update.tableId() == tableId && update.diff() < 0)
                 .map(TableUpdate::row)
                 .toList();
-        if (oldRows.isEmpty() || callsSleep()) {
+        // A statement that sleeps leaves the cluster idle, so running others after it would only delay them.
+        if (oldRows.isEmpty() || plan.callsSleep()) {
             return;
         }
         WriteFootprint footprint = WriteFootprint.create(
@@ -102,14 +100,6 @@ final class OverlapCheck {
         if (!blockerIds.isEmpty()) {
             throw new OverlapException(stageId, tableId, blockerIds);
         }
-    }
-
-    /** A statement that sleeps leaves the cluster idle, so running others after it would only delay them. */
-    private boolean callsSleep() {
-        return Plans.containsNode(
-                plan.getPlan().source(),
-                node -> Plans.listOwnExpressions(node).stream()
-                        .anyMatch(expression -> Expressions.containsNode(expression, Sleep::isCall)));
     }
 
     /** Blocks until the writes that caused {@code overlap} have ended or are idle, or until none has ended for too long. */

@@ -21,6 +21,7 @@ import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -47,8 +48,11 @@ final class Stage {
     /** Workers sort this much within a few milliseconds of the commit. */
     private static final int MAX_UNPREPARED_CHUNK_COUNT = 4;
 
-    /** A slower worker stalls at the commit instead, and reads go to the other replicas. */
-    private static final long PREPARE_TIMEOUT_MILLIS = 1_000;
+    /** References are sent once they stand for this many chunks. */
+    private static final int REFERENCED_CHUNKS_PER_REQUEST = 4;
+
+    /** The log does not limit the rate of references, so the stage waits for the workers after this many chunks for each partition. */
+    private static final int REFERENCED_CHUNKS_PER_WAIT = 8;
 
     /** A throttled stage makes up for this much delay, because the chunks of all partitions fill at about the same time. */
     private static final long MAX_THROTTLE_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -74,6 +78,10 @@ final class Stage {
     /** The keys that have gained a row since {@link #validatedTimestamp}, unless that is 0. */
     private final ListMultimap<TablePartition, Bytes> unvalidatedKeys = ArrayListMultimap.create();
 
+    private final List<SequencerRequest.ChunkReference> unsentReferences = new ArrayList<>();
+    private final Set<Integer> unverifiedPartitions = new TreeSet<>();
+    private @Nullable StagePreparation lastProgressCheck;
+    private long uncheckedReferencedBytes;
     private volatile int chunkCount;
     private long chunkTimestamp;
     private long validatedTimestamp;
@@ -141,7 +149,75 @@ final class Stage {
         clearUnvalidatedKeys();
         validatedTimestamp = 0;
         buffers.addChanges(changes, chunk -> sendChunks(List.of(chunk)));
+        if (changes.reference() != null) {
+            addReference(changes.reference());
+        }
         limitMemory();
+    }
+
+    private void addReference(SequencerRequest.ChunkReference reference) {
+        unsentReferences.add(reference);
+        unverifiedPartitions.add(reference.partition());
+        if (sumReferencedBytes(unsentReferences) >= (long) REFERENCED_CHUNKS_PER_REQUEST * chunkBytes) {
+            sendReferences();
+        }
+        uncheckedReferencedBytes += reference.rows().byteCount();
+        if (uncheckedReferencedBytes >= (long) REFERENCED_CHUNKS_PER_WAIT * chunkBytes * partitionCount) {
+            uncheckedReferencedBytes = 0;
+            awaitChunks(0);
+            if (lastProgressCheck != null) {
+                lastProgressCheck.awaitWorkers(cancellation.get());
+            }
+            lastProgressCheck = startPreparation(false);
+        }
+    }
+
+    /**
+     * Appends all references, and waits until a replica of each of their partitions has derived the chunks. It must be called while the
+     * history at their timestamp is held.
+     *
+     * @throws SqlException XX001 if any replica reports a wrong checksum. The stage must then not commit.
+     */
+    void verifyReferences(ClusterSource source) {
+        if (unverifiedPartitions.isEmpty()) {
+            return;
+        }
+        sendReferences();
+        flushChunks(0);
+        // All replicas derive their last chunks at the same time.
+        startPreparation(true);
+        source.checkStage(
+                WorkerProtocol.PREPARE_STAGE,
+                unverifiedPartitions,
+                partition -> new WorkerProtocol.PrepareStage(id, chunkTimestamp, partition, true));
+        unverifiedPartitions.clear();
+        unpreparedBytes = 0;
+        startPreparation(true).awaitWorkers(cancellation.get());
+    }
+
+    private StagePreparation startPreparation(boolean includesPartialBatches) {
+        return new StagePreparation(
+                services, new WorkerProtocol.PrepareStage(id, chunkTimestamp, null, includesPartialBatches));
+    }
+
+    private void sendReferences() {
+        if (unsentReferences.isEmpty()) {
+            return;
+        }
+        // Only the replicas of its partition spend time on a reference, so the permitted rate grows with the number of
+        // workers.
+        Topology topology = services.snapshots().getSnapshot().topology();
+        waitForThrottle(sumReferencedBytes(unsentReferences)
+                * topology.replicas().getFirst().size()
+                / Math.max(1, topology.listNodes(Topology.Role.WORKER).size()));
+        sendRequest(List.of(), List.copyOf(unsentReferences), 0);
+        unsentReferences.clear();
+    }
+
+    private static long sumReferencedBytes(List<SequencerRequest.ChunkReference> references) {
+        return references.stream()
+                .mapToLong(reference -> reference.rows().byteCount())
+                .sum();
     }
 
     private void limitMemory() {
@@ -169,7 +245,8 @@ final class Stage {
         }
         flushChunks(0);
         for (TableDefinition table : newKeyTables.values()) {
-            Update duplicate = source.validateStage(
+            Update duplicate = source.checkStage(
+                    WorkerProtocol.VALIDATE_STAGE,
                     newKeyPartitions,
                     partition -> new WorkerProtocol.ValidateStage(
                             id,
@@ -195,20 +272,7 @@ final class Stage {
             return;
         }
         unpreparedBytes = 0;
-        WorkerProtocol.PrepareStage request = new WorkerProtocol.PrepareStage(id, chunkTimestamp);
-        CompletableFuture<?>[] calls =
-                services.snapshots().getSnapshot().topology().listNodes(Topology.Role.WORKER).stream()
-                        .map(worker -> services.chooser()
-                                .skipIfSuspected(
-                                        worker.id(),
-                                        services.transport()
-                                                .call(
-                                                        worker.address(),
-                                                        WorkerProtocol.PREPARE_STAGE,
-                                                        request,
-                                                        PREPARE_TIMEOUT_MILLIS)))
-                        .toArray(CompletableFuture<?>[]::new);
-        cancellation.get().await(CompletableFuture.allOf(calls).handle((_, _) -> true));
+        startPreparation(true).awaitWorkers(cancellation.get());
     }
 
     /** Makes all further updates those of a second transaction, which commits at the timestamp after the first. */
@@ -262,7 +326,13 @@ final class Stage {
         long byteCount =
                 chunks.stream().mapToLong(chunk -> chunk.updates().getLength()).sum();
         waitForThrottle(byteCount);
-        SequencerRequest.AppendChunk request = new SequencerRequest.AppendChunk(id, chunkCount, chunks, inSecondPart);
+        sendRequest(chunks, List.of(), byteCount);
+    }
+
+    private void sendRequest(
+            List<SequencerRequest.ChunkData> chunks, List<SequencerRequest.ChunkReference> references, long byteCount) {
+        SequencerRequest.AppendChunk request =
+                new SequencerRequest.AppendChunk(id, chunkCount, chunks, references, inSecondPart);
         chunkCount = request.sequence() + 1;
         unpreparedBytes += byteCount;
         pendingChunks.add(new PendingChunk(
@@ -294,7 +364,7 @@ final class Stage {
 
     /** A window that is not 0 has room for one chunk of any size. */
     private void awaitChunks(long windowBytes) {
-        while (pendingBytes > windowBytes && (windowBytes == 0 || pendingChunks.size() > 1)) {
+        while (windowBytes == 0 ? !pendingChunks.isEmpty() : pendingBytes > windowBytes && pendingChunks.size() > 1) {
             PendingChunk chunk = pendingChunks.element();
             chunkTimestamp = Math.max(
                     chunkTimestamp,

@@ -133,6 +133,16 @@ final class WorkerCall implements AutoCloseable {
         return null;
     }
 
+    /** Discards the responses that {@link #next} has not returned, and requests their pages again, each by itself. */
+    void repeatPendingRequests() {
+        isBulk = true;
+        for (Page page : List.copyOf(pages.values())) {
+            removePage(page);
+            queuedCursors.add(page.cursor);
+        }
+        requestPagesAhead();
+    }
+
     /** Releases the memory of all pages, including those that arrive later. */
     @Override
     public void close() {

@@ -7,6 +7,7 @@ import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.change.RowLocalWrite;
+import dev.tidemark.commit.change.StageableScan;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TransactionHost;
 import dev.tidemark.commit.change.WorkingSet;
@@ -19,7 +20,11 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.operator.Cursors;
+import dev.tidemark.dataflow.sort.SpillQueue;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
@@ -271,16 +276,27 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     @Override
-    public void startDelegation(RowLocalWrite write, Consumer<EncodedChanges> listener) {
-        state.getSource().setDelegation(new ClusterSource.Delegation(write, changes -> {
-            openStage().addChanges(changes, live.getCatalog());
-            listener.accept(changes);
-        }));
+    public StageableScan openScan(ReadSpec spec, long timestamp) {
+        ClusterSource.Scan scan = state.getSource().openScan(spec, timestamp);
+        return new StageableScan(scan, (write, listener) -> stageRemainingRows(scan, write, listener));
     }
 
-    @Override
-    public void endDelegation() {
-        state.getSource().setDelegation(null);
+    private UpdateCursor stageRemainingRows(
+            ClusterSource.Scan scan, RowLocalWrite write, Consumer<EncodedChanges> listener) {
+        SpillQueue unevaluatedRows = new SpillQueue();
+        try {
+            scan.evaluateRemainingPages(write, page -> {
+                EncodedChanges changes = Objects.requireNonNull(page.changes());
+                openStage().addChanges(changes, live.getCatalog());
+                listener.accept(changes);
+                page.updates().forEach(unevaluatedRows::add);
+            });
+            openStage().verifyReferences(state.getSource());
+        } catch (RuntimeException e) {
+            unevaluatedRows.close();
+            throw e;
+        }
+        return Cursors.create(unevaluatedRows::pollBatch, unevaluatedRows::close);
     }
 
     @Override

@@ -137,6 +137,22 @@ class CommitScenarioTest {
     }
 
     @Test
+    void wrongChecksumOfOneWorkerPreventsTheCommit() {
+        loadHolds();
+        cluster.reportWrongChecksums();
+        runToCompletion(() -> {
+            assertThat(client.executeWrite("DELETE FROM holds").error().state()).isEqualTo(SqlState.DATA_CORRUPTED);
+            assertThat(client.executeWrite("DELETE FROM holds WHERE id IN (1, 100, 200)")
+                            .results()
+                            .getFirst()
+                            .rowCount())
+                    .isEqualTo(3);
+        });
+        assertThat(cluster.getStore().getReferenceCount()).isPositive();
+        assertThat(cluster.getState().stages()).isEmpty();
+    }
+
+    @Test
     void waitingDeleteThatFindsNoRowsDropsItsStage() {
         loadHolds();
         assertThat(runConcurrently(3, _ -> "DELETE FROM holds WHERE account_id = 0").stream()

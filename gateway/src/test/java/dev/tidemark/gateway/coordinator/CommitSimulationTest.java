@@ -65,15 +65,22 @@ class CommitSimulationTest {
         }
     }
 
-    /** Workers evaluate only pages after the first, which the small tables here have only if most pages are short. */
+    /** The small tables here have several pages only if most pages are short. */
     @Test
     void writesThatWorkersEvaluateAreSerializable() {
-        int encodedPageCount = LongStream.range(0, 400)
+        List<SimulatedCluster> clusters = LongStream.range(0, 400)
                 .parallel()
-                .mapToInt(seed -> runSimulation(seed, 0.9).getEncodedPageCount())
-                .sum();
+                .mapToObj(seed -> runSimulation(seed, 0.9))
+                .toList();
 
-        assertThat(encodedPageCount).isGreaterThan(100);
+        assertThat(clusters.stream()
+                        .mapToInt(SimulatedCluster::getEncodedPageCount)
+                        .sum())
+                .isGreaterThan(100);
+        assertThat(clusters.stream()
+                        .mapToInt(cluster -> cluster.getStore().getReferenceCount())
+                        .sum())
+                .isGreaterThan(100);
     }
 
     /** Each result must hold at the snapshot and at the commit, and each 40001 needs a result that does not hold. */

@@ -15,6 +15,8 @@ import dev.tidemark.commit.sequencer.Sequencer;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.sql.catalog.SystemTables;
@@ -57,6 +59,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private boolean wallClockFrozen;
     private long logDigest;
     private double shortPageProbability = 0.1;
+    private boolean reportsWrongChecksums;
     private int encodedPageCount;
     private int outcomeReadCount;
 
@@ -80,6 +83,10 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     /** Makes every later call to a worker take {@code delayNanos} longer. */
     void setWorkerDelayNanos(long delayNanos) {
         workerDelayNanos = delayNanos;
+    }
+
+    void reportWrongChecksums() {
+        reportsWrongChecksums = true;
     }
 
     void setShortPageProbability(double probability) {
@@ -136,6 +143,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     @Override
     public <Q, R> CompletableFuture<R> call(
             NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        if (reportsWrongChecksums && request instanceof WorkerProtocol.PrepareStage && target.port() == 2) {
+            return CompletableFuture.failedFuture(new SqlException(SqlState.DATA_CORRUPTED, "wrong checksum"));
+        }
         if (workerDelayNanos > 0) {
             platform.sleep(workerDelayNanos, new Cancellation());
         }
@@ -165,7 +175,8 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                 return page;
             }
             encodedPageCount++;
-            return ChunkEncoder.encodePage(page, read.write(), PARTITION_COUNT, () -> false);
+            return ChunkEncoder.encodePage(
+                    page, store.locateRows(read, page), read.write(), PARTITION_COUNT, () -> false);
         }
         if (message instanceof WorkerProtocol.PrepareStage) {
             return new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0);

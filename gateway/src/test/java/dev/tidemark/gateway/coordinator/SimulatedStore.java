@@ -2,12 +2,16 @@ package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import dev.tidemark.commit.change.ScanPositions;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.format.RowReference;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;
@@ -20,6 +24,7 @@ import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +41,7 @@ final class SimulatedStore {
     private final Map<Long, Map<Integer, Multiset<Row>>> stages = new HashMap<>();
     private Catalog catalog = Catalog.INITIAL;
     private long lastTimestamp;
+    private int referenceCount;
 
     SimulatedStore(int partitionCount) {
         this.partitionCount = partitionCount;
@@ -88,6 +94,36 @@ final class SimulatedStore {
         return new WorkerProtocol.Rows(page, List.of(), unfinished, page.size());
     }
 
+    /** Returns the positions of the rows of {@code page} in the order of the primary key, or null if it is empty. */
+    ScanPositions locateRows(WorkerProtocol.ReadRequest request, WorkerProtocol.Rows page) {
+        if (page.updates().isEmpty()) {
+            return null;
+        }
+        TableDefinition table = catalog.getTable(request.spec().tableId());
+        int partition = Iterables.getOnlyElement(request.partitions()).partition();
+        KeyBounds keys = new KeyBounds(
+                table.encodePrimaryKey(page.updates().getFirst().row()),
+                table.encodePrimaryKey(page.updates().getLast().row()));
+        List<Row> visited = listRows(table.id(), request.timestamp(), partition, keys);
+        return new ScanPositions(
+                partition,
+                request.timestamp(),
+                table.primaryKey(),
+                keys,
+                IntArrayList.toList(page.updates().stream().mapToInt(update -> visited.indexOf(update.row()))));
+    }
+
+    int getReferenceCount() {
+        return referenceCount;
+    }
+
+    private List<Row> listRows(int tableId, long timestamp, int partition, KeyBounds keys) {
+        return getTable(tableId).subMap(keys.minKey(), true, keys.maxKey(), true).entrySet().stream()
+                .filter(entry -> Topology.getPartition(entry.getKey(), partitionCount) == partition)
+                .flatMap(entry -> findRow(entry.getValue(), timestamp).stream())
+                .toList();
+    }
+
     WorkerProtocol.Rows validate(WorkerProtocol.ValidateStage request) {
         TableDefinition table = catalog.getTable(request.tableId());
         Multiset<Bytes> keyCounts = new Multiset<>();
@@ -133,6 +169,14 @@ final class SimulatedStore {
         switch (record) {
             case PartitionRecord.Chunk chunk ->
                 LogFormat.readUpdates(chunk.updates(), getStagedRows(chunk.stageId(), chunk.tableId())::add);
+            case PartitionRecord.ReferencedChunk(long stageId, int tableId, RowReference reference) -> {
+                referenceCount++;
+                Bytes chunk =
+                        reference.deriveChunk(listRows(tableId, reference.timestamp(), partition, reference.keys())
+                                .iterator());
+                assertThat(chunk).as("derived chunk").isNotNull();
+                LogFormat.readUpdates(chunk, getStagedRows(stageId, tableId)::add);
+            }
             case PartitionRecord.Changes changes -> {
                 assertThat(changes.timestamp()).isBetween(entry.previousTimestamp() + 1, entry.lastTimestamp());
                 for (RowChange change : changes.changes()) {

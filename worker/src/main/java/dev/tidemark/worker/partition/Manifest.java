@@ -56,8 +56,8 @@ public record Manifest(
         }
     }
 
-    /** The chunks that an open stage has for one table. */
-    public record StageEntry(long stageId, int tableId, List<BatchEntry> batches) {}
+    /** The chunks that an open stage has for one table. With {@code hasChecksumMismatch}, some are missing. */
+    public record StageEntry(long stageId, int tableId, List<BatchEntry> batches, boolean hasChecksumMismatch) {}
 
     /** A {@link DeltaBatch}. */
     public record BatchEntry(int level, Map<Integer, Long> runIds) {

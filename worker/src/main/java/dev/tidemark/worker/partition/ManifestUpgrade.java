@@ -76,6 +76,7 @@ final class ManifestUpgrade {
                 stage.batches().stream()
                         .map(batch -> new Manifest.BatchEntry(
                                 batch.level(), Maps.filterKeys(batch.runIds(), id -> id == stage.tableId())))
-                        .toList());
+                        .toList(),
+                stage.hasChecksumMismatch());
     }
 }

@@ -2,6 +2,8 @@ package dev.tidemark.worker.partition;
 
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
@@ -30,7 +32,8 @@ final class OpenStages {
             if (table == null) {
                 batches.forEach(batch -> batch.releaseRuns(tasks.directory()));
             } else {
-                getOrCreateStage(entry.stageId()).put(entry.tableId(), new StagedTable(tasks, table, batches));
+                getOrCreateStage(entry.stageId())
+                        .put(entry.tableId(), new StagedTable(tasks, table, batches, entry.hasChecksumMismatch()));
             }
         }
     }
@@ -38,9 +41,14 @@ final class OpenStages {
     void appendChunk(PartitionRecord.Chunk chunk) {
         StoredTable table = tables.findWrittenTable(chunk.tableId());
         if (table != null) {
-            getOrCreateStage(chunk.stageId())
-                    .computeIfAbsent(chunk.tableId(), _ -> new StagedTable(tasks, table, List.of()))
-                    .appendChunk(table, chunk.updates());
+            getOrCreateTable(chunk.stageId(), table).appendChunk(table, chunk.updates());
+        }
+    }
+
+    void appendReference(PartitionRecord.ReferencedChunk chunk) {
+        StoredTable table = tables.findWrittenTable(chunk.tableId());
+        if (table != null) {
+            getOrCreateTable(chunk.stageId(), table).appendReference(table, chunk.rows());
         }
     }
 
@@ -52,12 +60,13 @@ final class OpenStages {
         return batches;
     }
 
-    /** Sorts the chunks that a commit of the stage would wait for. Any thread may call it. */
-    CompletableFuture<?> prepareStage(long stageId) {
+    /** See {@link PartitionReplica#prepareStage}. Any thread may call it. */
+    CompletableFuture<?> prepareStage(long stageId, boolean includesPartialBatches) {
         return CompletableFuture.allOf(LongStream.of(stageId, PartitionRecord.Chunk.getSecondPartId(stageId))
                 .mapToObj(id -> stages.getOrDefault(id, Map.of()))
                 .flatMap(stage -> stage.values().stream())
-                .map(StagedTable::prepareBatches)
+                .map(staged ->
+                        staged.prepareBatches(includesPartialBatches).thenRun(() -> verifyChecksums(stageId, staged)))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
@@ -69,15 +78,12 @@ final class OpenStages {
     /** Returns the manifest entries of all stages as they are now. They complete when their chunks are sorted. */
     List<CompletableFuture<Manifest.StageEntry>> captureAll() {
         List<CompletableFuture<Manifest.StageEntry>> entries = new ArrayList<>();
-        for (long stageId : stages.keySet()) {
-            captureStage(stageId)
-                    .forEach((tableId, batches) -> entries.add(batches.thenApply(sorted -> new Manifest.StageEntry(
-                            stageId,
-                            tableId,
-                            sorted.stream()
-                                    .map(Manifest.BatchEntry::describeBatch)
-                                    .toList()))));
-        }
+        stages.forEach((stageId, stage) -> stage.forEach((tableId, staged) -> entries.add(staged.captureBatches()
+                .thenApply(sorted -> new Manifest.StageEntry(
+                        stageId,
+                        tableId,
+                        sorted.stream().map(Manifest.BatchEntry::describeBatch).toList(),
+                        staged.hasChecksumMismatch())))));
         return entries;
     }
 
@@ -101,7 +107,7 @@ final class OpenStages {
         return byteCount;
     }
 
-    /** Makes the stage visible at {@code timestamp}, and returns whether that added layers to this partition. */
+    /** Makes the stage visible at {@code timestamp}, and returns whether that added layers to this partition. It fails the replica if a chunk is missing. */
     boolean commitStage(long stageId, long timestamp) {
         Map<Integer, StagedTable> stage = stages.remove(stageId);
         if (stage == null) {
@@ -110,7 +116,9 @@ final class OpenStages {
         stage.forEach((tableId, staged) -> {
             List<DeltaBatch> batches = staged.takeBatches();
             StoredTable table = tables.findWrittenTable(tableId);
-            if (table != null) {
+            if (staged.hasChecksumMismatch()) {
+                tasks.failure().complete(describeMismatch(stageId));
+            } else if (table != null) {
                 tables.commitBatches(table, batches, timestamp);
             }
             batches.forEach(batch -> batch.releaseRuns(tasks.directory()));
@@ -123,6 +131,22 @@ final class OpenStages {
         if (stage != null) {
             stage.values().forEach(StagedTable::drop);
         }
+    }
+
+    private void verifyChecksums(long stageId, StagedTable staged) {
+        if (staged.hasChecksumMismatch()) {
+            throw new SqlException(SqlState.DATA_CORRUPTED, describeMismatch(stageId));
+        }
+    }
+
+    private String describeMismatch(long stageId) {
+        return "the rows that " + tasks.directory().getPath().getFileName() + " derived for stage " + stageId
+                + " have the wrong checksum";
+    }
+
+    private StagedTable getOrCreateTable(long stageId, StoredTable table) {
+        return getOrCreateStage(stageId)
+                .computeIfAbsent(table.getId(), _ -> new StagedTable(tasks, table, List.of(), false));
     }
 
     private Map<Integer, StagedTable> getOrCreateStage(long stageId) {

@@ -125,9 +125,12 @@ public final class PartitionReplica implements AutoCloseable {
         return batches;
     }
 
-    /** Starts to sort the chunks of the stage so far. The result completes when its commit would not have to wait. */
-    public CompletableFuture<?> prepareStage(long stageId) {
-        return stages.prepareStage(stageId);
+    /**
+     * Returns a future that completes when the full batches of the stage are sorted, and with {@code includesPartialBatches} when its commit
+     * would not have to wait. It fails with XX001 if a derived chunk has the wrong checksum.
+     */
+    public CompletableFuture<?> prepareStage(long stageId, boolean includesPartialBatches) {
+        return stages.prepareStage(stageId, includesPartialBatches);
     }
 
     /**
@@ -155,14 +158,16 @@ public final class PartitionReplica implements AutoCloseable {
         }
     }
 
-    /** Applies the control records of the started entry, and makes the entry visible. Apply thread only. */
+    /** Applies the control records of the started entry, and makes the entry visible unless the replica has failed. Apply thread only. */
     public void finishEntry(LogEntry entry, List<ControlRecord> controlRecords) {
         for (ControlRecord record : controlRecords) {
             applyControlRecord(record, entry.lastTimestamp());
         }
         checkpointer.recordAppliedBytes(tables.finishEntry());
-        appliedTimestamp = entry.lastTimestamp();
-        startCatchUps();
+        if (!getFailure().isDone()) {
+            appliedTimestamp = entry.lastTimestamp();
+            startCatchUps();
+        }
     }
 
     /** Starts the catch-ups and the checkpoint that are due, and applies back pressure. Apply thread only, between entries. */
@@ -171,8 +176,11 @@ public final class PartitionReplica implements AutoCloseable {
             LockSupport.parkNanos(BACKLOG_POLL_NANOS);
             startCompactions();
         }
-        startCatchUps();
-        checkpointer.startIfDue(appliedTimestamp, horizon);
+        // A replica that has failed may hold a part of the next entry.
+        if (!getFailure().isDone()) {
+            startCatchUps();
+            checkpointer.startIfDue(appliedTimestamp, horizon);
+        }
     }
 
     /** Writes a checkpoint and waits until it is durable. Apply thread only, between entries. */
@@ -226,6 +234,7 @@ public final class PartitionReplica implements AutoCloseable {
                 }
             }
             case PartitionRecord.Chunk chunk -> stages.appendChunk(chunk);
+            case PartitionRecord.ReferencedChunk chunk -> stages.appendReference(chunk);
         }
     }
 

@@ -1,8 +1,12 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.commit.format.RowReference;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.RunDirectory;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.DeltaTarget;
+import dev.tidemark.worker.table.ReferencedRows;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,11 +29,17 @@ final class StagedTable {
     /** Up to this size, applying the updates to the memtables is quicker than writing, merging and deleting their files. */
     private static final int MAX_UNSORTED_COMMIT_BYTES = 96 << 10;
 
+    /** A reference takes no memory until a thread derives it. It reserves its size divided by this, which bounds the queue. */
+    private static final int REFERENCE_MEMORY_DIVISOR = 8;
+
     private final ReplicaTasks tasks;
     private final List<CompletableFuture<DeltaBatch>> batches = new ArrayList<>();
     private final List<Bytes> pendingChunks = new ArrayList<>();
+    private final List<ReferencedRows> pendingReferences = new ArrayList<>();
     private StoredTable table;
     private long pendingBytes;
+    private long referencedBytes;
+    private volatile boolean hasChecksumMismatch;
 
     /** The first batch has a random size, so that the partitions of a worker do not all sort at the same moment. */
     private int nextBatchBytes = ThreadLocalRandom.current().nextInt(MAX_BATCH_BYTES / 4, MAX_BATCH_BYTES);
@@ -37,7 +47,8 @@ final class StagedTable {
     private boolean merging;
     private boolean closed;
 
-    StagedTable(ReplicaTasks tasks, StoredTable table, List<DeltaBatch> restoredBatches) {
+    StagedTable(ReplicaTasks tasks, StoredTable table, List<DeltaBatch> restoredBatches, boolean hasChecksumMismatch) {
+        this.hasChecksumMismatch = hasChecksumMismatch;
         this.tasks = tasks;
         this.table = table;
         restoredBatches.forEach(batch -> batches.add(CompletableFuture.completedFuture(batch)));
@@ -45,18 +56,29 @@ final class StagedTable {
 
     synchronized void appendChunk(StoredTable currentTable, Bytes updates) {
         table = currentTable;
-        pendingChunks.add(updates);
-        pendingBytes += updates.getLength();
-        boolean hasMemory = tasks.pools().addUnsortedBytes(updates.getLength());
-        if (pendingBytes >= (hasMemory ? nextBatchBytes : MIN_BATCH_BYTES)) {
-            nextBatchBytes = MAX_BATCH_BYTES;
-            sortPendingChunks();
-        }
+        boolean hasMemory = addPendingChunk(updates);
+        sortIfFull(hasMemory ? nextBatchBytes : MIN_BATCH_BYTES);
     }
 
-    /** Sorts what the commit would otherwise wait for. The result completes when that is done. */
-    synchronized CompletableFuture<?> prepareBatches() {
-        return isSmall() ? CompletableFuture.completedFuture(List.of()) : captureBatches();
+    synchronized void appendReference(StoredTable currentTable, RowReference reference) {
+        table = currentTable;
+        ReferencedRows rows = new ReferencedRows(currentTable, reference);
+        pendingReferences.add(rows);
+        referencedBytes += rows.estimateBytes();
+        sortIfFull(nextBatchBytes);
+    }
+
+    /** Returns whether a sorted batch lacks a chunk, because deriving it gave the wrong checksum. The stage must then not become visible. */
+    boolean hasChecksumMismatch() {
+        return hasChecksumMismatch;
+    }
+
+    /** Waits for the full batches, and with {@code includesPartialBatch} for all that the commit would wait for. */
+    synchronized CompletableFuture<?> prepareBatches(boolean includesPartialBatch) {
+        if (includesPartialBatch && !tryKeepUnsorted()) {
+            sortPendingChunks();
+        }
+        return CompletableFuture.allOf(batches.toArray(CompletableFuture<?>[]::new));
     }
 
     /** Starts to sort the remaining chunks, and returns batches whose sum is all chunks so far. */
@@ -69,7 +91,7 @@ final class StagedTable {
 
     /** Removes and returns all chunks if they are small and none has been sorted, and otherwise returns null. */
     synchronized @Nullable List<Bytes> takeSmallChunks() {
-        return isSmall() ? takePendingChunks() : null;
+        return tryKeepUnsorted() ? takePendingChunks() : null;
     }
 
     /** Stops merging, waits until all chunks are sorted and passes the ownership of the batches to the caller. */
@@ -82,17 +104,68 @@ final class StagedTable {
 
     synchronized void drop() {
         closed = true;
-        takePendingChunks();
+        discardPendingChunks();
         batches.forEach(batch -> batch.thenAccept(sorted -> sorted.releaseRuns(tasks.directory())));
     }
 
     /** Frees the unsorted chunks of a replica that is closing. Its files remain. */
     synchronized void discardPendingChunks() {
         takePendingChunks();
+        takePendingReferences().forEach(ReferencedRows::close);
     }
 
-    private boolean isSmall() {
-        return batches.isEmpty() && pendingBytes <= MAX_UNSORTED_COMMIT_BYTES;
+    private void sortIfFull(int batchBytes) {
+        if (pendingBytes + referencedBytes >= batchBytes) {
+            nextBatchBytes = MAX_BATCH_BYTES;
+            sortPendingChunks();
+        }
+    }
+
+    private List<ReferencedRows> takePendingReferences() {
+        List<ReferencedRows> references = List.copyOf(pendingReferences);
+        pendingReferences.clear();
+        referencedBytes = 0;
+        return references;
+    }
+
+    /** Returns {@code chunks} with those of {@code references}, and closes the latter. */
+    private List<Bytes> addDerivedChunks(List<Bytes> chunks, List<ReferencedRows> references) {
+        List<Bytes> allChunks = new ArrayList<>(ReferencedRows.deriveChunks(references));
+        references.forEach(ReferencedRows::close);
+        if (allChunks.size() < references.size()) {
+            hasChecksumMismatch = true;
+        }
+        allChunks.addAll(chunks);
+        return allChunks;
+    }
+
+    /** Returns whether the commit can apply all chunks to the memtables. It derives the referenced ones for that, on the calling thread. */
+    private boolean tryKeepUnsorted() {
+        if (!batches.isEmpty()
+                || pendingBytes + referencedBytes > MAX_UNSORTED_COMMIT_BYTES
+                || !pendingReferences.stream().allMatch(ReferencedRows::hasAccessPath)) {
+            return false;
+        }
+        List<Bytes> chunks;
+        try (RunDirectory.Pin pin = tasks.directory().tryPinOwnedRuns()) {
+            chunks = pin == null ? List.of() : ReferencedRows.deriveChunks(pendingReferences);
+        } catch (CorruptDataException _) {
+            chunks = List.of();
+        }
+        if (chunks.size() < pendingReferences.size()) {
+            // The background task repeats the derivation, and reports its failure.
+            return false;
+        }
+        takePendingReferences().forEach(ReferencedRows::close);
+        chunks.forEach(this::addPendingChunk);
+        return true;
+    }
+
+    /** Returns whether the unsorted chunks of all stages are within their share of memory. */
+    private boolean addPendingChunk(Bytes updates) {
+        pendingChunks.add(updates);
+        pendingBytes += updates.getLength();
+        return tasks.pools().addUnsortedBytes(updates.getLength());
     }
 
     private List<Bytes> takePendingChunks() {
@@ -104,15 +177,18 @@ final class StagedTable {
     }
 
     private void sortPendingChunks() {
-        if (pendingChunks.isEmpty()) {
+        if (pendingChunks.isEmpty() && pendingReferences.isEmpty()) {
             return;
         }
         StoredTable target = table;
         List<DeltaTarget> targets = listPreparedTargets();
-        Runnable releaseMemory = tasks.pools().reserveChunkMemory(pendingBytes);
+        Runnable releaseMemory =
+                tasks.pools().reserveChunkMemory(pendingBytes + referencedBytes / REFERENCE_MEMORY_DIVISOR);
+        List<ReferencedRows> references = takePendingReferences();
         List<Bytes> chunks = takePendingChunks();
         CompletableFuture<DeltaBatch> batch = tasks.submitTask(
-                tasks.pools().staging, () -> DeltaBatch.write(tasks.directory(), target, targets, chunks));
+                tasks.pools().staging,
+                () -> DeltaBatch.write(tasks.directory(), target, targets, addDerivedChunks(chunks, references)));
         batch.whenComplete((_, _) -> releaseMemory.run());
         batches.add(batch);
         startMergeIfDue();

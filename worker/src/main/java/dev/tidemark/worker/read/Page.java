@@ -84,6 +84,10 @@ final class Page {
         return byteCount + measureTopRows() + (accumulator == null ? 0 : accumulator.getValueBytes());
     }
 
+    int getRowCount() {
+        return updates.size();
+    }
+
     boolean isFull() {
         return byteCount + measureTopRows() >= MAX_BYTES
                 || (accumulator != null

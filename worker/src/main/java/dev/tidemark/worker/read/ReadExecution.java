@@ -31,6 +31,7 @@ final class ReadExecution {
     private final Page page;
     private final ReadPathSelector pathSelector;
     private final Deque<WorkerProtocol.PartitionCursor> unfinished;
+    private final @Nullable ScanTrace trace;
     private boolean isInline;
     private boolean needsLongSort;
 
@@ -38,6 +39,7 @@ final class ReadExecution {
         this.replicas = replicas;
         this.request = request;
         this.page = new Page(request);
+        this.trace = request.write() == null ? null : new ScanTrace();
         this.pathSelector = new ReadPathSelector(request.spec(), replicas.getPartitionCount());
         this.unfinished = new ArrayDeque<>(request.partitions());
     }
@@ -95,7 +97,11 @@ final class ReadExecution {
         }
         long deadlineNanos = System.nanoTime() + EVALUATION_TIMEOUT_NANOS;
         return ChunkEncoder.encodePage(
-                rows, request.write(), replicas.getPartitionCount(), () -> System.nanoTime() - deadlineNanos > 0);
+                rows,
+                Objects.requireNonNull(trace).toPositions(request),
+                request.write(),
+                replicas.getPartitionCount(),
+                () -> System.nanoTime() - deadlineNanos > 0);
     }
 
     private @Nullable PageToken readPartition(PartitionReplica replica, @Nullable PageToken token) {
@@ -112,7 +118,7 @@ final class ReadExecution {
             needsLongSort = isInline
                     && !path.isPointLookUp()
                     && path.source().getKeyspace().getUnorderedKeyCount() > MAX_INLINE_SORTED_KEY_COUNT;
-            return needsLongSort ? token : new SnapshotReader(table, path, page).read(token);
+            return needsLongSort ? token : new SnapshotReader(table, path, page, trace).read(token);
         }
         if (token == null ? !request.withTimestamps() : token.keyspaceId() != table.getHistoryId()) {
             ReadPath path = selectPath(replica, table, afterTimestamp, token);

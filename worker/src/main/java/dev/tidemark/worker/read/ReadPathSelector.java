@@ -80,10 +80,8 @@ final class ReadPathSelector {
     }
 
     private ReadPath createRowPath(TableDefinition table, DeltaTarget source) {
-        List<Integer> keyColumns = new ArrayList<>(table.primaryKey());
-        if (source instanceof SecondaryIndex index) {
-            keyColumns.addAll(0, index.definition().columns());
-        }
+        List<Integer> keyColumns =
+                source instanceof SecondaryIndex index ? index.listKeyColumns(table) : table.primaryKey();
         OrderMatch order = null;
         if (spec.reduction() instanceof ReadSpec.TopRows top && top.projection() == null) {
             int fixedCount = covers(keyColumns, spec.condition())

@@ -4,12 +4,14 @@ import com.google.common.base.VerifyException;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.transport.ResponseBudget;
 import dev.tidemark.worker.partition.BackgroundPools;
 import dev.tidemark.worker.partition.BulkThreads;
+import dev.tidemark.worker.partition.PartitionReplica;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -122,14 +124,33 @@ public final class ReadService implements AutoCloseable {
     /** Handles {@link WorkerProtocol#PREPARE_STAGE} without blocking. */
     public CompletableFuture<WorkerProtocol.ReadResponse> prepareStage(WorkerProtocol.PrepareStage request) {
         CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();
-        Runnable preparation = () -> CompletableFuture.allOf(IntStream.range(0, replicas.getPartitionCount())
-                        .mapToObj(replicas::findServingReplica)
-                        .filter(Objects::nonNull)
-                        .map(replica -> replica.prepareStage(request.stageId()))
+        Runnable preparation = () -> CompletableFuture.allOf(listPreparedReplicas(request).stream()
+                        .map(replica -> replica.prepareStage(request.stageId(), request.includesPartialBatches()))
                         .toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, _) -> response.complete(new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0)));
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        response.complete(new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0));
+                    } else if (failure.getCause() instanceof SqlException error) {
+                        response.completeExceptionally(error);
+                    } else {
+                        refuseRequest(response, new WorkerProtocol.Unavailable("a replica has stopped or is corrupt"));
+                    }
+                });
         runWhenApplied(request.chunkTimestamp(), response, () -> enqueueRequest(scanPool, response, preparation));
         return response;
+    }
+
+    private List<PartitionReplica> listPreparedReplicas(WorkerProtocol.PrepareStage request) {
+        if (request.partition() != null) {
+            long timestamp = request.chunkTimestamp();
+            PartitionReplica prepared =
+                    ReplicaAccess.read(replicas, request.partition(), timestamp, timestamp, replica -> replica);
+            return List.of(prepared);
+        }
+        return IntStream.range(0, replicas.getPartitionCount())
+                .mapToObj(replicas::findServingReplica)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Moves all reads to the pools while data is not cached. One thread calls it about ten times per second. */
@@ -146,6 +167,10 @@ public final class ReadService implements AutoCloseable {
     private void startRead(
             WorkerProtocol.ReadRequest request, CompletableFuture<WorkerProtocol.ReadResponse> response) {
         ReadExecution execution = new ReadExecution(replicas, request);
+        if (request.write() != null) {
+            enqueueScan(execution, response);
+            return;
+        }
         boolean isFirstPage =
                 request.partitions().stream().allMatch(cursor -> cursor.token().getLength() == 0);
         int keyCount = request.spec().condition() instanceof KeyCondition.Equal equal

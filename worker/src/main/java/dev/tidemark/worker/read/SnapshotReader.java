@@ -22,6 +22,7 @@ final class SnapshotReader {
     private final Page page;
     private final long timestamp;
     private final Snapshot rows;
+    private final @Nullable ScanTrace trace;
     private long rangeRowCount;
     private @Nullable Row boundaryRow;
 
@@ -30,7 +31,8 @@ final class SnapshotReader {
         byte @Nullable [] readRange(KeyRange remaining, KeyRange range);
     }
 
-    SnapshotReader(StoredTable table, ReadPath path, Page page) {
+    SnapshotReader(StoredTable table, ReadPath path, Page page, @Nullable ScanTrace trace) {
+        this.trace = trace;
         this.table = table;
         this.path = path;
         this.page = page;
@@ -91,6 +93,9 @@ final class SnapshotReader {
         if (!page.tryVisit()) {
             return remaining.lower().getArray();
         }
+        if (trace != null) {
+            trace.startRange(table.getDefinition(), path.source());
+        }
         Cursor entry = scan.startRange(remaining.lower(), remaining.upper());
         while (entry != null && (entry.isTombstone() || addEntry(entry, range))) {
             entry = scan.next();
@@ -123,9 +128,18 @@ final class SnapshotReader {
     }
 
     private boolean addEntry(Cursor entry, KeyRange range) {
-        return path.source() instanceof SecondaryIndex
-                ? addIndexedRow(entry.getKeyLength(), SecondaryIndex.getPrimaryKey(entry), range)
+        byte[] indexedKey = path.source() instanceof SecondaryIndex ? SecondaryIndex.getPrimaryKey(entry) : null;
+        int previousRowCount = page.getRowCount();
+        boolean hasMore = indexedKey != null
+                ? addIndexedRow(entry.getKeyLength(), indexedKey, range)
                 : addRow(Objects.requireNonNull(entry.copyValue()), range, true);
+        if (trace != null) {
+            trace.visitRow(
+                    indexedKey != null ? indexedKey : entry.copyKey(),
+                    indexedKey != null && SecondaryIndex.isTruncated(entry.getKeyLength(), indexedKey),
+                    page.getRowCount() > previousRowCount);
+        }
+        return hasMore;
     }
 
     private boolean addEntry(byte[] key, byte[] value, KeyRange range) {

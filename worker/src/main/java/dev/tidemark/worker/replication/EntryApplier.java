@@ -19,7 +19,8 @@ public record EntryApplier(Consumer<Topology> topologyListener, Executor pool) {
     void applyEntry(LogEntry entry, List<PartitionReplica> replicas) {
         List<ControlRecord> controlRecords = LogFormat.decodeControl(entry.control());
         List<PartitionReplica> pending = new ArrayList<>(replicas);
-        pending.removeIf(replica -> replica.getAppliedTimestamp() >= entry.lastTimestamp());
+        pending.removeIf(replica -> replica.getAppliedTimestamp() >= entry.lastTimestamp()
+                || replica.getFailure().isDone());
         pending.forEach(PartitionReplica::checkpointIfDue);
         if (pending.size() > 1 && hasManyChanges(entry, controlRecords)) {
             runInParallel(pending, replica -> replica.startEntry(entry, controlRecords));

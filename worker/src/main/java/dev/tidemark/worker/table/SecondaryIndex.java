@@ -17,6 +17,7 @@ import dev.tidemark.worker.store.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,12 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
     public static byte[] getPrimaryKey(byte[] indexKey, byte[] indexValue) {
         int length = (int) new ByteReader(indexValue).readUnsigned();
         return Arrays.copyOfRange(indexKey, indexKey.length - length, indexKey.length);
+    }
+
+    /** Returns the columns of {@code table} that a key consists of. */
+    public List<Integer> listKeyColumns(TableDefinition table) {
+        return Stream.concat(definition.columns().stream(), table.primaryKey().stream())
+                .toList();
     }
 
     @Override

@@ -6,6 +6,7 @@ import static dev.tidemark.worker.TestSchema.ITEMS_ID;
 import static dev.tidemark.worker.TestSchema.LABEL;
 import static dev.tidemark.worker.TestSchema.TOTALS_ID;
 
+import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Multiset;
@@ -73,6 +74,10 @@ final class RandomHistory {
         return since;
     }
 
+    int getOpenStageCount() {
+        return stages.size();
+    }
+
     TableDefinition getTable(int tableId) {
         return tableId == TOTALS_ID
                 ? TestSchema.TOTALS
@@ -100,6 +105,19 @@ final class RandomHistory {
             since += random.nextLong(log.getLastTimestamp() - since + 1);
             log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(since));
         }
+    }
+
+    /** Opens a stage whose {@code pages} delete {@code deletedRows}. Later entries correct it, and commit or drop it. */
+    void appendDeletion(List<Row> deletedRows, List<EncodedChanges> pages) {
+        long stageId = nextId++;
+        OpenStage stage = new OpenStage(new HashMap<>(), new Multiset<>(), new ArrayList<>());
+        stages.put(stageId, stage);
+        for (Row row : deletedRows) {
+            stage.targetRows().put(row.getLong(TestSchema.ID), Optional.empty());
+            stage.stagedItems().add(row, -1);
+        }
+        pages.forEach(page -> log.addEncodedChanges(stageId, page));
+        log.appendEntry();
     }
 
     private void appendTransactions() {

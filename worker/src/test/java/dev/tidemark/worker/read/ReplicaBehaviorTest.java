@@ -206,7 +206,7 @@ class ReplicaBehaviorTest {
     void commitOfPreparedStageWritesNoRun() {
         log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, ROW_COUNT, -1));
         applyEntry();
-        replica.getReplica().prepareStage(STAGE_ID).join();
+        replica.getReplica().prepareStage(STAGE_ID, true).join();
         long byteCount = replica.getReplica().getDirectory().getByteCount();
 
         applyEntry(new ControlRecord.StageCommitted(STAGE_ID));

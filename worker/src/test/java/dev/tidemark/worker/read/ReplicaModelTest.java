@@ -2,6 +2,7 @@ package dev.tidemark.worker.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Multiset;
@@ -39,6 +40,8 @@ class ReplicaModelTest {
     private Random random;
     private RandomHistory history;
     private List<TestReplica> replicas;
+    private boolean stagesDeletions;
+    private int referenceCount;
 
     @Property(tries = 8, seed = "20270107", shrinking = ShrinkingMode.OFF)
     void readsMatchModel(@ForAll long seed) throws IOException {
@@ -50,6 +53,30 @@ class ReplicaModelTest {
         checkRandomHistory(seed, true);
     }
 
+    @Property(tries = 4, seed = "20270109", shrinking = ShrinkingMode.OFF)
+    void deletionsByReferenceMatchModel(@ForAll long seed, @ForAll boolean isWide) throws IOException {
+        stagesDeletions = true;
+        referenceCount = 0;
+        checkRandomHistory(seed, isWide);
+
+        assertThat(referenceCount).isPositive();
+    }
+
+    /** Stages a DELETE that one replica has scanned at any retained timestamp. The other may lack the index of that scan. */
+    private void stageRandomDeletion() {
+        ReadSpec spec = new RandomReads(random, history).drawSpec().withReduction(null);
+        if (spec.tableId() != TestSchema.ITEMS_ID) {
+            return;
+        }
+        long timestamp = random.nextLong(history.getSince(), history.log.getLastTimestamp() + 1);
+        List<EncodedChanges> pages =
+                replicas.get(random.nextInt(2)).scanDeletion(history.getTable(spec.tableId()), spec, timestamp);
+        referenceCount +=
+                (int) pages.stream().filter(page -> page.reference() != null).count();
+        history.appendDeletion(
+                computeUpdates(spec, timestamp, 1).stream().map(Update::row).toList(), pages);
+    }
+
     private void checkRandomHistory(long seed, boolean isWide) throws IOException {
         random = new Random(seed);
         history = new RandomHistory(random, isWide);
@@ -57,7 +84,11 @@ class ReplicaModelTest {
                 TestReplica second = new TestReplica()) {
             replicas = List.of(first, second);
             for (int entry = 0; entry < ENTRY_COUNT; entry++) {
-                history.appendRandomEntry();
+                if (stagesDeletions && entry > 0 && history.getOpenStageCount() < 2 && random.nextInt(4) == 0) {
+                    stageRandomDeletion();
+                } else {
+                    history.appendRandomEntry();
+                }
                 advanceReplica(first, 3);
                 advanceReplica(second, 15);
                 for (int read = 0; read < READS_PER_ENTRY; read++) {

@@ -1,13 +1,18 @@
 package dev.tidemark.worker.read;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.TestLog;
+import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.partition.BackgroundPools;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Horizon;
@@ -15,6 +20,7 @@ import dev.tidemark.worker.store.Keyspace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -66,8 +72,25 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
     WorkerProtocol.Rows readPage(
             ReadSpec spec, Bytes token, @Nullable Long afterTimestamp, long timestamp, boolean withTimestamps) {
         var cursors = List.of(new WorkerProtocol.PartitionCursor(0, token));
-        var execution = new ReadExecution(
-                this, new WorkerProtocol.ReadRequest(spec, cursors, afterTimestamp, timestamp, withTimestamps, 0));
+        return readPage(new WorkerProtocol.ReadRequest(spec, cursors, afterTimestamp, timestamp, withTimestamps, 0));
+    }
+
+    /** Returns the changes of a DELETE of the rows of {@code spec}, page by page. */
+    List<EncodedChanges> scanDeletion(TableDefinition table, ReadSpec spec, long timestamp) {
+        List<EncodedChanges> pages = new ArrayList<>();
+        List<WorkerProtocol.PartitionCursor> cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
+        while (!cursors.isEmpty()) {
+            WorkerProtocol.Rows page =
+                    readPage(TestSchema.createDeleteRequest(table, spec, cursors.getFirst(), timestamp));
+            assertThat(page.updates()).isEmpty();
+            pages.add(page.changes());
+            cursors = page.unfinished();
+        }
+        return pages;
+    }
+
+    private WorkerProtocol.Rows readPage(WorkerProtocol.ReadRequest request) {
+        var execution = new ReadExecution(this, request);
         execution.runTimeSlice(-1);
         return execution.buildResponse();
     }

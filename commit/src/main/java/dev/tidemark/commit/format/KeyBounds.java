@@ -1,4 +1,4 @@
-package dev.tidemark.commit.protocol;
+package dev.tidemark.commit.format;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.KeyCondition;

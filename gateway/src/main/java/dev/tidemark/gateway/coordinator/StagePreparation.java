@@ -1,0 +1,45 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/** One {@link WorkerProtocol.PrepareStage} request to every worker. */
+final class StagePreparation {
+    /** A slower worker stalls at the commit instead, and reads go to the other replicas. */
+    private static final long TIMEOUT_MILLIS = 1_000;
+
+    private final List<CompletableFuture<?>> calls;
+
+    /** Sends {@code request}. */
+    StagePreparation(Services services, WorkerProtocol.PrepareStage request) {
+        calls = services.snapshots().getSnapshot().topology().listNodes(Topology.Role.WORKER).stream()
+                .<CompletableFuture<?>>map(worker -> services.chooser()
+                        .skipIfSuspected(
+                                worker.id(),
+                                services.transport()
+                                        .call(worker.address(), WorkerProtocol.PREPARE_STAGE, request, TIMEOUT_MILLIS)))
+                .toList();
+    }
+
+    /**
+     * Blocks until each worker has answered, failed or timed out.
+     *
+     * @throws SqlException XX001 if a replica has derived a chunk with the wrong checksum
+     */
+    void awaitWorkers(Cancellation cancellation) {
+        for (CompletableFuture<?> call : calls) {
+            cancellation.await(call.handle((_, _) -> true));
+            if (call.state() == Future.State.FAILED
+                    && call.exceptionNow() instanceof SqlException error
+                    && error.getState() == SqlState.DATA_CORRUPTED) {
+                throw error;
+            }
+        }
+    }
+}
