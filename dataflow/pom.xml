@@ -13,6 +13,10 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-sql</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

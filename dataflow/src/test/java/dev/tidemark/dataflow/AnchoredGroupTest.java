@@ -9,6 +9,7 @@ import static dev.tidemark.dataflow.TestPlans.createConstant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.optimizer.Optimizer;
@@ -21,14 +22,14 @@ import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** One group of an aggregate over a join equals its definition while its anchors, its facts and its stored copy change. */
+/** A few groups of an aggregate over a join equal their definition while the anchors, the facts and the stored copy change. */
 class AnchoredGroupTest {
     private static final int SEED_COUNT = 400;
     private static final int STEP_COUNT = 8;
     private static final List<Integer> TABLE_IDS = List.of(INDEXED, UNINDEXED, TestPlans.COMPOSITE);
 
     @Test
-    void readsOfOneGroupEqualTheDefinition() {
+    void readsOfFewGroupsEqualTheDefinition() {
         int anchoredCount = 0;
         for (long seed = 0; seed < SEED_COUNT; seed++) {
             try {
@@ -98,13 +99,19 @@ class AnchoredGroupTest {
                         scan, new Expression.Comparison(ComparisonOperator.LESS, createColumn(3), createConstant(4L)));
     }
 
-    /** Returns a selection by a constant key, or by the key in one row of a table. */
+    /** Returns a selection by one or two constant keys, or by the keys in as many rows of a table. */
     private static UnaryOperator<Plan> drawSelection(Random random) {
-        long key = random.nextInt(5);
+        List<Long> keys =
+                random.longs(1 + random.nextInt(2), 0, 5).boxed().distinct().toList();
+        Expression isSelected = keys.size() == 1
+                ? new Expression.Comparison(ComparisonOperator.EQUAL, createColumn(0), createConstant(keys.getFirst()))
+                : new Expression.AnyComparison(
+                        ComparisonOperator.EQUAL,
+                        createColumn(0),
+                        new Expression.Constant(Row.of(keys.toArray()), SqlType.INT8.toArrayType()));
         return random.nextBoolean()
-                ? view -> new Plan.Filter(
-                        view, new Expression.Comparison(ComparisonOperator.EQUAL, createColumn(0), createConstant(key)))
+                ? view -> new Plan.Filter(view, isSelected)
                 : view -> TestPlans.createJoin(
-                        Plan.JoinKind.INNER, TestPlans.createEqualityScan(INDEXED, 0, List.of(key)), 1, view, 0);
+                        Plan.JoinKind.INNER, TestPlans.createEqualityScan(INDEXED, 0, keys), 1, view, 0);
     }
 }

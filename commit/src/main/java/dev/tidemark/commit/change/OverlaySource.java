@@ -53,16 +53,20 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
         Overlay ownChanges = timestamp == currentTimestamp ? current : previous;
-        if (!(spec.reduction() instanceof ReadSpec.Accumulate)
-                || shortcut.premises().stream()
-                        .anyMatch(premise -> !ownChanges
-                                .selectUpdates(premise, getReadableTable(premise))
-                                .isEmpty())) {
+        if (shortcut.premises().stream()
+                .anyMatch(premise -> !ownChanges
+                        .selectUpdates(premise, getReadableTable(premise))
+                        .isEmpty())) {
             return read(spec, timestamp);
         }
         List<Update> ownUpdates = ownChanges.selectUpdates(spec, getReadableTable(spec));
-        UpdateCursor rows = committed.read(spec, timestamp, shortcut);
-        return ownUpdates.isEmpty() ? rows : new AdjustedCursor(rows, Set.of(), Updates.accumulate(spec, ownUpdates));
+        if (ownUpdates.isEmpty()) {
+            return committed.read(spec, timestamp, shortcut);
+        }
+        return spec.reduction() instanceof ReadSpec.Accumulate
+                ? new AdjustedCursor(
+                        committed.read(spec, timestamp, shortcut), Set.of(), Updates.accumulate(spec, ownUpdates))
+                : read(spec, timestamp);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tidemark.commit.change;
 
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ObservedSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
@@ -12,32 +13,21 @@ import dev.tidemark.sql.catalog.TableKind;
  * <p>The stored rows of a view and their progress change with every refresh, while the view does not. They are left out:
  * a view is read as those rows plus the changes of its inputs, and recording the latter covers it.
  */
-public record ValidatedSource(DataSource source, Catalog catalog, ReadSet reads) implements DataSource {
-    @Override
-    public UpdateCursor read(ReadSpec spec, long timestamp) {
-        recordRead(spec);
-        return source.read(spec, timestamp);
+public final class ValidatedSource extends ObservedSource {
+    private final Catalog catalog;
+    private final ReadSet reads;
+
+    public ValidatedSource(DataSource source, Catalog catalog, ReadSet reads) {
+        super(source);
+        this.catalog = catalog;
+        this.reads = reads;
     }
 
     @Override
-    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        recordRead(spec);
-        return source.readChanges(spec, afterTimestamp, timestamp);
-    }
-
-    @Override
-    public boolean servesCommittedHistory() {
-        return source.servesCommittedHistory();
-    }
-
-    @Override
-    public boolean isThreadSafe() {
-        return source.isThreadSafe();
-    }
-
-    private void recordRead(ReadSpec spec) {
+    protected UpdateCursor observeRead(ReadSpec spec, UpdateCursor updates) {
         if (catalog.getTable(spec.tableId()).kind() == TableKind.BASE) {
             reads.add(spec);
         }
+        return updates;
     }
 }

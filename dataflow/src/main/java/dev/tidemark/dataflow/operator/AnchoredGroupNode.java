@@ -1,6 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.DataSource;
@@ -20,36 +21,33 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Yields the additive rows of one group of a maintained aggregate over a join, as its {@link AnchoredJoin} describes them. The
- * dataflow depends on the anchors and on one accumulation of the facts. The stored copy only supplies the result of the latter.
+ * Yields the additive rows of a few groups of a maintained aggregate over a join, as its {@link AnchoredJoin} describes them. The
+ * dataflow depends on the anchors and on one accumulation of the facts for each group. The stored copy only supplies the result of the latter.
  */
 final class AnchoredGroupNode implements Node {
-
-    /** The heap of one anchor and of its key in a read. */
-    private static final long ANCHOR_BYTES = 256;
 
     private static final int MAX_UNSUITABLE_GROUP_COUNT = 1024;
     private static final long UNSUITABLE_MICROS = 10_000_000;
 
-    /** A join that looks more groups up one by one is a large one, which should catch up on all of them at once. */
+    /** A statement that reads more groups is a large one, which should catch up on all of them at once. */
     private static final int MAX_TRACKED_GROUP_COUNT = 16;
 
     private final AnchoredJoin join;
     private final MaintainedFragmentReader reader;
-    private final List<Integer> keyColumns;
+
     private final Node general;
 
     /** When {@link Group#tryLoadAnchors} last failed for a group, which spares other statements reading its anchors. */
     private final Map<GroupId, Long> unsuitableGroups = new ConcurrentHashMap<>();
 
     /** A group is selected by the keys of its load, by the conditions of its scans, or by both. */
-    private record GroupId(@Nullable Row key, List<ReadSpec> initialReads) {}
+    private record GroupId(@Nullable List<Row> keys, List<ReadSpec> initialReads) {}
 
-    /** {@code general} serves the loads of several groups, and those of too many anchors. */
-    AnchoredGroupNode(AnchoredJoin join, MaintainedFragmentReader reader, List<Integer> keyColumns, Node general) {
+    /** {@code general} serves the loads of many groups, and those of too many anchors. */
+    AnchoredGroupNode(AnchoredJoin join, MaintainedFragmentReader reader, Node general) {
         this.join = join;
         this.reader = reader;
-        this.keyColumns = keyColumns;
+
         this.general = general;
     }
 
@@ -69,9 +67,9 @@ final class AnchoredGroupNode implements Node {
 
         @Override
         public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
-            boolean isSingleKey = keys == null || keys.stream().distinct().count() == 1;
+
             return Cursors.defer(Cursors.EMPTY, () -> {
-                UpdateCursor rows = isSingleKey && trackedGroups.size() < MAX_TRACKED_GROUP_COUNT
+                UpdateCursor rows = trackedGroups.size() + (keys == null ? 1 : keys.size()) <= MAX_TRACKED_GROUP_COUNT
                         ? tryLoadGroup(keys, timestamp)
                         : null;
                 return rows != null ? rows : getGeneralOperator().loadRows(keys, timestamp);
@@ -114,7 +112,7 @@ final class AnchoredGroupNode implements Node {
             } else {
                 join.anchors().collectInitialReads(execution.getContext(), reads);
             }
-            return new GroupId(keys == null ? null : keys.getFirst(), reads);
+            return new GroupId(keys == null ? null : List.copyOf(keys), reads);
         }
 
         private Operator getGeneralOperator() {
@@ -143,27 +141,30 @@ final class AnchoredGroupNode implements Node {
             } else {
                 group.memory.close();
             }
-            if (group.factReads.isEmpty()) {
-                return Cursors.EMPTY;
-            }
-            ReadSpec facts = group.factReads.getFirst().spec();
             List<ReadSpec> anchorReads = List.copyOf(group.anchorSource.reads);
-            return execution
-                    .getSource()
-                    .read(
-                            facts,
-                            timestamp,
-                            new ReadShortcut(
-                                    anchorReads,
-                                    committed -> reader.openGroup(
-                                            execution.createChild(false, committed),
-                                            keyColumns,
-                                            keys,
-                                            progress -> anchorReads.stream()
-                                                    .allMatch(spec -> isUnchanged(
-                                                            committed.readRecentChanges(spec, progress, timestamp))),
-                                            facts,
-                                            timestamp)));
+            return Cursors.openAll(
+                    group.anchors.reads(),
+                    facts -> execution
+                            .getSource()
+                            .read(facts.spec(), timestamp, createShortcut(keys, anchorReads, facts, timestamp)));
+        }
+
+        private ReadShortcut createShortcut(
+                @Nullable List<Row> keys, List<ReadSpec> anchorReads, AnchoredJoin.FactRead facts, long timestamp) {
+            return new ReadShortcut(
+                    anchorReads,
+                    committed -> MaintainedFragmentNode.selectKeys(
+                            reader.openGroup(
+                                    execution.createChild(false, committed),
+                                    keys,
+                                    progress -> anchorReads.stream()
+                                            .allMatch(spec -> isUnchanged(
+                                                    committed.readRecentChanges(spec, progress, timestamp))),
+                                    facts.spec(),
+                                    timestamp),
+                            join.groupPositions(),
+                            List.of(facts.groupValues()),
+                            execution));
         }
     }
 
@@ -173,8 +174,7 @@ final class AnchoredGroupNode implements Node {
         private final ListingSource anchorSource;
         private final Execution memory;
         private final Operator anchorOperator;
-        private List<Update> anchors = List.of();
-        private List<AnchoredJoin.FactRead> factReads = List.of();
+        private AnchoredJoin.Anchors anchors = AnchoredJoin.Anchors.NONE;
 
         Group(Execution execution) {
             this.execution = execution;
@@ -183,31 +183,33 @@ final class AnchoredGroupNode implements Node {
             anchorOperator = join.anchors().start(memory);
         }
 
-        /** Returns false if the anchors are too many, or are not those of one group with distinct join keys. */
+        /** Returns false if the anchors are too many, or are not those of a few groups with distinct join keys. */
         boolean tryLoadAnchors(@Nullable List<Row> keys, long timestamp) {
-            List<Update> rows = memory.tryCollect(anchorOperator.loadRows(keys, timestamp), PackedRows.MAX_ROW_COUNT);
-            if (rows == null) {
-                return false;
+            if (anchorOperator instanceof PackedScanNode.PackedScan scan) {
+                Bytes packed = scan.tryLoadPacked(keys, timestamp);
+                return packed != null && trySetAnchors(join.unpackAnchors(packed, execution.getContext()));
             }
+            List<Update> rows = memory.tryCollect(anchorOperator.loadRows(keys, timestamp), PackedRows.MAX_ROW_COUNT);
+            return rows != null && trySetAnchors(join.deriveReads(Cursors.consolidate(rows), execution.getContext()));
+        }
 
-            setAnchors(
-                    anchorSource.returnsDistinctRows && join.anchors() instanceof PackedScanNode
-                            ? rows
-                            : Cursors.consolidate(rows));
-            return factReads.isEmpty()
-                    || (factReads.size() == 1 && factReads.getFirst().multiplier() == 1);
+        private boolean trySetAnchors(AnchoredJoin.Anchors loaded) {
+            setAnchors(loaded);
+            return loaded.reads().size() <= MAX_TRACKED_GROUP_COUNT && join.areWholeGroups(loaded.reads());
         }
 
         UpdateCursor advance(long afterTimestamp, long timestamp) {
             UpdateCursor anchorChanges = anchorOperator.advance(afterTimestamp, timestamp);
             return Cursors.defer(anchorChanges, () -> {
-                List<AnchoredJoin.FactRead> previousReads = factReads;
+                List<AnchoredJoin.FactRead> previousReads = anchors.reads();
                 List<Update> changes = memory.consolidateUpdates(anchorChanges);
                 anchorSource.reads.clear();
                 if (!changes.isEmpty()) {
-                    setAnchors(Cursors.consolidate(
-                            Stream.concat(anchors.stream(), changes.stream()).toList()));
+                    List<Update> rows = Stream.concat(anchors.rows().stream(), changes.stream())
+                            .toList();
+                    setAnchors(join.deriveReads(Cursors.consolidate(rows), execution.getContext()));
                 }
+                List<AnchoredJoin.FactRead> factReads = anchors.reads();
                 DataSource source = execution.getSource();
                 return factReads.equals(previousReads)
                         ? openReads(factReads, 1, spec -> source.readChanges(spec, afterTimestamp, timestamp))
@@ -217,10 +219,10 @@ final class AnchoredGroupNode implements Node {
             });
         }
 
-        private void setAnchors(List<Update> distinctRows) {
-            memory.reserveBytes(ANCHOR_BYTES * (distinctRows.size() - anchors.size()));
-            anchors = distinctRows;
-            factReads = join.deriveReads(anchors, execution.getContext());
+        private void setAnchors(AnchoredJoin.Anchors newAnchors) {
+            memory.reserveBytes((long) AnchoredJoin.ANCHOR_BYTES
+                    * (newAnchors.rows().size() - anchors.rows().size()));
+            anchors = newAnchors;
         }
 
         private UpdateCursor openReads(
@@ -239,9 +241,6 @@ final class AnchoredGroupNode implements Node {
         private final DataSource source;
         private final Set<ReadSpec> reads = new LinkedHashSet<>(2);
 
-        /** Whether all rows so far were packed. */
-        private boolean returnsDistinctRows = true;
-
         ListingSource(DataSource source) {
             this.source = source;
         }
@@ -254,7 +253,7 @@ final class AnchoredGroupNode implements Node {
 
         @Override
         public UpdateCursor read(ReadSpec spec, long timestamp) {
-            returnsDistinctRows = false;
+
             reads.add(spec);
             return source.read(spec, timestamp);
         }

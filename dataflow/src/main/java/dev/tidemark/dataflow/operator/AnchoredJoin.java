@@ -1,9 +1,16 @@
 package dev.tidemark.dataflow.operator;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.WorkBudget;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
@@ -34,12 +41,41 @@ import org.jspecify.annotations.Nullable;
  * @param anchors yields the join keys and then the group columns of each anchor
  * @param accumulation reads the columns of the facts' table, followed by the group columns
  * @param groupTypes the types of the group columns
+ * @param groupPositions their positions among the keys of the additive rows
+ * @param memoKey identifies this join in {@link #UNPACKED}, or is null if the reads of the facts depend on the statement's context
  */
 record AnchoredJoin(
-        Node anchors, int joinKeyCount, TableAccess facts, Accumulation accumulation, List<SqlType> groupTypes) {
+        Node anchors,
+        int joinKeyCount,
+        TableAccess facts,
+        Accumulation accumulation,
+        List<SqlType> groupTypes,
+        List<Integer> groupPositions,
+        @Nullable Object memoKey) {
+    /** The heap of one anchor and of its key in a read. */
+    static final int ANCHOR_BYTES = 256;
 
-    /** The additive rows of {@code spec} count {@code multiplier} times. */
-    record FactRead(ReadSpec spec, long multiplier) {}
+    private static final int FACT_READ_BYTES = 1024;
+
+    /** Memoizes {@link #unpackAnchors}, which is otherwise the only part of a statement that is linear in the anchors. */
+    private static final Cache<PackedAnchors, Anchors> UNPACKED = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 256)
+            .<PackedAnchors, Anchors>weigher(
+                    (packed, unpacked) -> 4 * packed.value().getLength()
+                            + ANCHOR_BYTES * unpacked.rows().size()
+                            + FACT_READ_BYTES * (1 + unpacked.reads().size()))
+            .build();
+
+    private record PackedAnchors(Object memoKey, Bytes value) {}
+
+    /** The additive rows of {@code spec}, which are those of the group with {@code groupValues}, count {@code multiplier} times. */
+    record FactRead(ReadSpec spec, Row groupValues, long multiplier) {}
+
+    /** Distinct anchors, and reads whose sum is the additive rows that they join. */
+    record Anchors(List<Update> rows, List<FactRead> reads) {
+        static final Anchors NONE = new Anchors(List.of(), List.of());
+    }
 
     /** The anchors that contribute in the same way. */
     private record Partition(Row groupValues, long multiplier) {}
@@ -79,8 +115,9 @@ record AnchoredJoin(
                 .forEach(expression -> usedColumns.or(Expressions.collectColumns(expression)));
         List<Integer> groupColumns =
                 anchorSide.selectColumns(usedColumns.stream().boxed().toList());
-        List<Integer> fixedColumns = anchorSide.selectColumns(mapColumns(
-                rows, IntStream.range(0, fragment.getGroupWidth()).boxed().toList()));
+        List<Integer> joinedGroupColumns = mapColumns(
+                rows, IntStream.range(0, fragment.getGroupWidth()).boxed().toList());
+        List<Integer> fixedColumns = anchorSide.selectColumns(joinedGroupColumns);
 
         LinearPlan factRows = LinearPlan.collapse(factSide.plan());
         List<Integer> factKeys = mapColumns(factRows, factSide.keyColumns());
@@ -118,6 +155,14 @@ record AnchoredJoin(
         }
         LinearPlan joined = new LinearPlan(factRows.source(), factRows.conjuncts(), joinedColumns);
         List<Expression> outputs = joined.substituteAll(rows.outputs());
+        Accumulation accumulation = new Accumulation(
+                joined.addFilter(Expressions.combineConjuncts(rows.conjuncts())).getFilter(),
+                List.copyOf(outputs.subList(0, fragment.keyWidth())),
+                List.copyOf(outputs.subList(fragment.keyWidth(), outputs.size())));
+        boolean needsContext = Iterables.any(
+                Iterables.concat(
+                        accumulation.listExpressions(), Plans.listOwnExpressions(factRows.getFilteredSource())),
+                Expressions::needsContext);
         return new AnchoredJoin(
                 compileAnchors(
                         compiler,
@@ -127,12 +172,12 @@ record AnchoredJoin(
                                 .toList()),
                 factKeys.size(),
                 compiler.createAccess((Plan.Scan) factRows.getFilteredSource(), factKeys),
-                new Accumulation(
-                        joined.addFilter(Expressions.combineConjuncts(rows.conjuncts()))
-                                .getFilter(),
-                        List.copyOf(outputs.subList(0, fragment.keyWidth())),
-                        List.copyOf(outputs.subList(fragment.keyWidth(), outputs.size()))),
-                groupTypes);
+                accumulation,
+                groupTypes,
+                groupColumns.stream()
+                        .map(column -> joinedGroupColumns.indexOf(anchorSide.offset() + column))
+                        .toList(),
+                needsContext ? null : new Object());
     }
 
     private static Node compileAnchors(NodeCompiler compiler, Plan anchors, List<Integer> keyColumns) {
@@ -144,8 +189,29 @@ record AnchoredJoin(
                 : compiler.compile(anchors, keyColumns);
     }
 
-    /** Returns reads whose sum is the additive rows that the distinct {@code anchorRows} join. There is one if they form one group. */
-    List<FactRead> deriveReads(List<Update> anchorRows, StatementContext context) {
+    /** Returns {@link #deriveReads} of the rows in {@code packed}. Equal values mostly yield the same objects, which compare quickly. */
+    Anchors unpackAnchors(Bytes packed, StatementContext context) {
+        PackedAnchors key = memoKey == null ? null : new PackedAnchors(memoKey, packed);
+        Anchors unpacked = key == null ? null : UNPACKED.getIfPresent(key);
+        if (unpacked == null) {
+            unpacked = deriveReads(PackedRows.unpackRows(packed), context);
+            if (key != null) {
+                UNPACKED.put(key, unpacked);
+            }
+        }
+        WorkBudget.chargeActive(
+                (long) PackedRows.STEPS_PER_ROW * unpacked.rows().size());
+        return unpacked;
+    }
+
+    /** Returns whether each of {@code reads} is one whole group of the stored copy. */
+    boolean areWholeGroups(List<FactRead> reads) {
+        return reads.stream().allMatch(read -> read.multiplier() == 1)
+                && (reads.size() <= 1 || groupTypes.stream().allMatch(AnchoredJoin::isExact));
+    }
+
+    /** Returns the distinct {@code anchorRows} with their reads. */
+    Anchors deriveReads(List<Update> anchorRows, StatementContext context) {
         Map<Partition, List<Row>> keysByPartition = new LinkedHashMap<>(2);
         Update previous = null;
         List<Row> partitionKeys = new ArrayList<>(0);
@@ -164,14 +230,16 @@ record AnchoredJoin(
         List<FactRead> reads = new ArrayList<>(keysByPartition.size());
         keysByPartition.forEach((partition, keys) -> {
             Accumulation bound = bindGroup(partition.groupValues(), context);
+            KeyCondition.Equal lookup = facts.createLookup(keys, context);
+            // An ImmutableSet keeps its hash code.
             ReadSpec spec = new ReadSpec(
                     facts.getTable().id(),
-                    facts.createLookup(keys, context),
+                    new KeyCondition.Equal(lookup.columns(), ImmutableSet.copyOf(lookup.keys())),
                     bound.filter(),
                     new ReadSpec.Accumulate(bound, null));
-            reads.add(new FactRead(spec, partition.multiplier()));
+            reads.add(new FactRead(spec, partition.groupValues(), partition.multiplier()));
         });
-        return reads;
+        return new Anchors(anchorRows, reads);
     }
 
     private boolean hasNullKey(Row anchor) {
@@ -202,9 +270,11 @@ record AnchoredJoin(
 
     /** Equal join keys must be equal rows, or the anchors 1.0 and 1.00 would share a key and count its facts once. */
     private static boolean hasExactKeys(Side side) {
-        return side.keyColumns().stream()
-                .map(side.plan().types()::get)
-                .noneMatch(type -> type.isArray() || EqualValues.canDiffer(type));
+        return side.keyColumns().stream().map(side.plan().types()::get).allMatch(AnchoredJoin::isExact);
+    }
+
+    private static boolean isExact(SqlType type) {
+        return !type.isArray() && !EqualValues.canDiffer(type);
     }
 
     /** Returns whether {@code plan} only joins, filters and projects tables, and cannot fail. */

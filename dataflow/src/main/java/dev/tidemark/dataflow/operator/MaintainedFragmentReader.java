@@ -114,16 +114,15 @@ final class MaintainedFragmentReader {
     }
 
     /**
-     * Returns the result of {@code facts}, which is one group as long as its anchors stay as they are at
+     * Returns at least the result of {@code facts}, which is one group as long as its anchors stay as they are at
      * {@code timestamp}. It starts from the stored group if they have since its progress timestamp. It never waits for the maintainer.
      *
      * @param execution reads committed history, and is closed with the result
      * @param areAnchorsUnchanged tests a progress timestamp
-     * @param keys the group's values of {@code loadColumns}, or null if the scan selects it
+     * @param keys the keys of a load that includes the group, or null if the scan selects it. Other groups are not exact.
      */
     UpdateCursor openGroup(
             Execution execution,
-            List<Integer> loadColumns,
             @Nullable List<Row> keys,
             LongPredicate areAnchorsUnchanged,
             ReadSpec facts,
@@ -142,8 +141,7 @@ final class MaintainedFragmentReader {
             if (corrections == null) {
                 return execution.getSource().read(facts, timestamp);
             }
-            return MaintainedFragmentNode.selectKeys(
-                    mergeCorrections(stored, corrections, execution), loadColumns, keys, execution);
+            return mergeCorrections(stored, corrections, execution);
         });
     }
 

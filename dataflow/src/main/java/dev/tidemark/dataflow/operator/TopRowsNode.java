@@ -1,7 +1,11 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -86,6 +90,7 @@ record TopRowsNode(
         private boolean complete;
         private long outputRowCount;
         private long slack;
+        private long hintCount;
 
         TopRowsOperator(Execution execution, KeyCondition condition, long limit, int initialSlack) {
             this.initialSlack = initialSlack;
@@ -125,7 +130,7 @@ record TopRowsNode(
         }
 
         private UpdateCursor loadNextInterval(long timestamp) {
-            long hintCount = limit - outputRowCount + slack;
+            hintCount = limit - outputRowCount + slack;
             slack = (slack + 1) * SLACK_GROWTH_FACTOR;
             previousCutoff = cutoff;
             cutoff = slack > MAX_LIMIT * SLACK_GROWTH_FACTOR ? null : findCutoff(cutoff, (int) hintCount, timestamp);
@@ -175,11 +180,45 @@ record TopRowsNode(
             });
         }
 
+        /** Returns {@code interval}, which ends at {@code last}, from the exact first rows. A gateway has those of a busy group. */
+        private UpdateCursor readFromFirstRows(
+                DataSource committed, ReadSpec firstRows, ReadSpec interval, @Nullable Row last, long timestamp) {
+            UpdateCursor cursor = committed.read(firstRows, timestamp);
+            return Cursors.defer(cursor, () -> {
+                OrderedPrefix prefix = OrderedPrefix.ofResult(
+                        firstRows, Lists.transform(execution.consolidateUpdates(cursor), Update::row));
+                RowOrder comparator = new RowOrder(order);
+                if (prefix.last() != null && (last == null || comparator.compare(prefix.last(), last) < 0)) {
+                    return committed.read(interval, timestamp);
+                }
+                return UpdateCursor.of(prefix.rows().stream()
+                        .filter(row -> last == null || comparator.compare(row, last) <= 0)
+                        .map(row -> new Update(row, 1))
+                        .toList());
+            });
+        }
+
         /** The scan at the bottom of the pipeline. */
         private final class IntervalScan implements Operator {
             @Override
             public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
-                return execution.getSource().read(createInterval(previousCutoff, cutoff), timestamp);
+                ReadSpec interval = createInterval(previousCutoff, cutoff);
+                if (pipeline != null
+                        || previousCutoff != null
+                        || hintCount > ReadSpec.TopRows.MAX_EXACT_HINT_ROW_COUNT) {
+                    return execution.getSource().read(interval, timestamp);
+                }
+                ReadSpec firstRows = createTopRowsSpec(selection, hintCount, false);
+                Row last = cutoff;
+                return execution
+                        .getSource()
+                        .read(
+                                interval,
+                                timestamp,
+                                new ReadShortcut(
+                                        List.of(),
+                                        committed ->
+                                                readFromFirstRows(committed, firstRows, interval, last, timestamp)));
             }
 
             @Override

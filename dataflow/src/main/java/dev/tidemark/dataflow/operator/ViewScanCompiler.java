@@ -85,7 +85,7 @@ final class ViewScanCompiler {
                 analysis.isResumable(scan.rows()) && !canInputFail(scan.rows()),
                 indexed || !keyColumns.isEmpty() || !hasFilteredScan(scan.rows()));
         AnchoredJoin anchored = AnchoredJoin.find(compiler, catalog, scan, keyColumns);
-        return anchored == null ? general : new AnchoredGroupNode(anchored, reader, keyColumns, general);
+        return anchored == null ? general : new AnchoredGroupNode(anchored, reader, general);
     }
 
     /** Compiles the input rows of {@code selection} into additive rows with a count of 1. */

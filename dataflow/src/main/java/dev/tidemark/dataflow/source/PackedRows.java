@@ -9,7 +9,7 @@ import dev.tidemark.core.codec.ByteReader;
 import dev.tidemark.core.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some columns of a few rows that rarely change, consolidated into one binary value. A gateway caches it, and it passes through
@@ -19,9 +19,13 @@ public final class PackedRows {
     /** A fold unpacks every row, and its budget suffices for about this many. */
     public static final int MAX_ROW_COUNT = 1024;
 
-    private static final int MAX_BYTES = 64 << 10;
+    /** What unpacking one row costs in a {@link WorkBudget}. */
+    public static final int STEPS_PER_ROW = 12;
 
-    private static final int STEPS_PER_ROW = 12;
+    /** The packed value of no rows. */
+    public static final Bytes NO_ROWS = Bytes.wrap(new byte[1]);
+
+    private static final int MAX_BYTES = 64 << 10;
 
     private PackedRows() {}
 
@@ -42,20 +46,26 @@ public final class PackedRows {
 
     /** Returns {@code packed} after {@code changes}, which have whole rows. */
     public static List<Update> applyChanges(List<Update> packed, List<Update> changes, ReadSpec.Columns columns) {
-        if (packed.isEmpty()) {
+        Bytes value = findValue(packed);
+        if (value == null) {
             return packed;
         }
         Multiset<Row> projected = new Multiset<>();
-        unpackRows(packed).forEach(update -> projected.add(update.row(), update.diff()));
+        List<Update> rows = unpackRows(value);
+        WorkBudget.chargeActive((long) STEPS_PER_ROW * rows.size());
+        rows.forEach(update -> projected.add(update.row(), update.diff()));
         return tryAdd(projected, changes, columns) ? encodeRows(projected) : List.of();
     }
 
-    /** Returns the distinct rows in {@code packed}, which must not be empty, with their counts. */
-    public static List<Update> unpackRows(List<Update> packed) {
-        ByteReader reader = new ByteReader(
-                ((Bytes) Objects.requireNonNull(packed.getFirst().row().get(0))).getArray());
+    /** Returns the binary value of {@code packed}, or null if it stands for too many rows. */
+    public static @Nullable Bytes findValue(List<Update> packed) {
+        return packed.isEmpty() ? null : (Bytes) packed.getFirst().row().get(0);
+    }
+
+    /** Returns the distinct rows in {@code value}, with their counts. */
+    public static List<Update> unpackRows(Bytes value) {
+        ByteReader reader = new ByteReader(value.getArray());
         int rowCount = reader.readCount();
-        WorkBudget.chargeActive((long) STEPS_PER_ROW * rowCount);
         List<Update> rows = new ArrayList<>(rowCount);
         for (int index = 0; index < rowCount; index++) {
             rows.add(new Update(Row.wrapEncoded(reader.readBytes()), reader.readSigned()));

@@ -78,6 +78,9 @@ public record ReadSpec(
             long limit,
             boolean isHint,
             @Nullable List<Expression> projection) implements Reduction {
+        /** For a longer hint, a share of it from each partition is much cheaper than the exact rows. */
+        public static final int MAX_EXACT_HINT_ROW_COUNT = 4;
+
         public TopRows(List<SortKey> order, long limit, boolean isHint) {
             this(order, limit, isHint, null);
         }

@@ -4,24 +4,29 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** The changes of one table in a recent range of timestamps, indexed by the columns that readers select by. Not thread-safe. */
+/**
+ * The changes of one table in a recent range of timestamps, indexed by the columns that readers select by. One thread at a time
+ * appends to it, while any number select from it without a lock.
+ */
 final class ChangeWindow {
     /** The objects that hold a change and index it. */
-    private static final int CHANGE_OVERHEAD_BYTES = 128;
+    private static final int CHANGE_OVERHEAD_BYTES = 160;
 
-    private final ArrayDeque<Change> changes = new ArrayDeque<>();
-    private final Map<List<Integer>, Map<Bytes, ArrayDeque<Change>>> indexes = new HashMap<>(2);
-    private long since;
-    private long frontier;
-    private long sizeBytes;
+    /** Changes are discarded a segment at a time. A segment takes about the window's size divided by this. */
+    private static final int SEGMENT_COUNT = 8;
+
+    private final long catalogVersion;
+
+    /** Newest first, and never empty. */
+    private volatile List<Segment> segments;
+
+    private volatile long frontier;
 
     /** One update of the transaction at {@code timestamp}. */
     record Change(long timestamp, Update update, long sizeBytes) {
@@ -31,15 +36,20 @@ final class ChangeWindow {
         }
     }
 
-    /** Creates a window that is empty, and starts and ends at {@code timestamp}. */
-    ChangeWindow(long timestamp) {
-        since = timestamp;
+    /** Creates a window that is empty, and starts and ends at {@code timestamp}. Its rows have the columns of that catalog. */
+    ChangeWindow(long timestamp, long catalogVersion) {
+        this.catalogVersion = catalogVersion;
+        segments = List.of(new Segment(timestamp));
         frontier = timestamp;
+    }
+
+    long getCatalogVersion() {
+        return catalogVersion;
     }
 
     /** Returns the timestamp after which it has all changes. */
     long getSince() {
-        return since;
+        return segments.getLast().since;
     }
 
     /** Returns the timestamp up to which it has all changes. */
@@ -47,82 +57,152 @@ final class ChangeWindow {
         return frontier;
     }
 
+    /** Only the appending thread may call it. */
     long getSizeBytes() {
-        return sizeBytes;
+        return segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
     }
 
-    /** Appends {@code newChanges}, which are all changes up to {@code newFrontier} in ascending order of timestamp. */
-    void appendChanges(List<Change> newChanges, long newFrontier) {
-        for (Change change : newChanges) {
-            changes.add(change);
-            sizeBytes += change.sizeBytes();
+    /**
+     * Appends {@code changes}, which are all changes up to {@code newFrontier} in ascending order of timestamp. It then discards
+     * the older ones that exceed {@code maxBytes}.
+     */
+    void appendChanges(List<Change> changes, long newFrontier, long maxBytes) {
+        List<Segment> retained = new ArrayList<>(segments);
+
+        if (retained.getFirst().sizeBytes > maxBytes / SEGMENT_COUNT) {
+            retained.addFirst(new Segment(frontier));
         }
-        indexes.forEach((columns, index) -> addToIndex(index, columns, newChanges));
+        retained.getFirst().appendChanges(changes);
+        int count = 1;
+        long byteCount = retained.getFirst().sizeBytes;
+        while (count < retained.size() && byteCount + retained.get(count).sizeBytes <= maxBytes) {
+
+            byteCount += retained.get(count++).sizeBytes;
+        }
+        segments = List.copyOf(retained.subList(0, count));
         frontier = newFrontier;
     }
 
-    /** Discards the changes up to {@code timestamp}, and further ones while it is larger than {@code maxBytes}. */
-    void discardChanges(long timestamp, long maxBytes) {
+    /**
+     * Returns the updates in {@code (afterTimestamp, timestamp]} whose key satisfies {@code condition}, or null if they are more
+     * than {@code maxCount} or some were discarded. {@code timestamp} must not be after the frontier.
+     */
+    @Nullable
+    List<Update> selectUpdates(KeyCondition.Equal condition, long afterTimestamp, long timestamp, long maxCount) {
+        Selection selection = new Selection(afterTimestamp, timestamp, maxCount, new ArrayList<>(0));
+        for (Segment segment : segments) {
+            if (segment.since < timestamp) {
+                segment.getIndex(condition.columns()).collectUpdates(condition, selection);
+            }
+            if (selection.isOverLimit()) {
+                return null;
+            }
+            if (segment.since <= afterTimestamp) {
+                return selection.updates();
+            }
+        }
+        return null;
+    }
 
-        while (!changes.isEmpty()
-                && (changes.getFirst().timestamp() <= Math.max(since, timestamp) || sizeBytes > maxBytes)) {
-            Change oldest = changes.removeFirst();
-            since = Math.max(since, oldest.timestamp());
-            sizeBytes -= oldest.sizeBytes();
-            indexes.forEach((columns, index) -> index.computeIfPresent(
-                    KeyCodec.encodeColumns(oldest.update().row(), columns), (_, keyChanges) -> {
-                        keyChanges.removeFirst();
-                        return keyChanges.isEmpty() ? null : keyChanges;
-                    }));
+    private record Selection(long afterTimestamp, long timestamp, long maxCount, List<Update> updates) {
+        boolean isOverLimit() {
+            return updates.size() > maxCount;
+        }
+
+        /** Returns whether {@code link} is in the range or after it, so that older links may be in it too. */
+        boolean reaches(Link link) {
+            return link.change.timestamp() > afterTimestamp && !isOverLimit();
+        }
+
+        void addIfInRange(Link link) {
+            if (link.change.timestamp() <= timestamp) {
+                updates.add(link.change.update());
+            }
         }
     }
 
-    /** Returns the updates in {@code (afterTimestamp, timestamp]}, which the window must cover, that satisfy {@code condition}. */
-    List<Update> selectUpdates(KeyCondition.Equal condition, long afterTimestamp, long timestamp) {
-        List<Update> updates = new ArrayList<>();
-        Iterator<Change> newest = changes.descendingIterator();
-        // A range with fewer changes than the condition has keys is cheaper to scan.
-        for (int remaining = condition.keys().size(); remaining > 0; remaining--) {
-            Change change = newest.hasNext() ? newest.next() : null;
-            if (change == null || change.timestamp() <= afterTimestamp) {
-                updates.removeIf(update -> !condition.matches(update.row()));
-                return updates;
-            }
-            if (change.timestamp() <= timestamp) {
-                updates.add(change.update());
-            }
+    /** The changes after {@link #since} and up to that of the next segment. */
+    private static final class Segment {
+        private final long since;
+        private final List<Change> changes = new ArrayList<>();
+        private final Map<List<Integer>, Index> indexes = new ConcurrentHashMap<>(2);
+        private long sizeBytes;
+
+        Segment(long since) {
+            this.since = since;
         }
-        return lookUpUpdates(condition, afterTimestamp, timestamp);
+
+        synchronized void appendChanges(List<Change> added) {
+            changes.addAll(added);
+            added.forEach(change -> sizeBytes += change.sizeBytes());
+            indexes.forEach((columns, index) -> index.addChanges(added, columns));
+        }
+
+        Index getIndex(List<Integer> columns) {
+            Index index = indexes.get(columns);
+            return index != null ? index : buildIndex(columns);
+        }
+
+        private synchronized Index buildIndex(List<Integer> columns) {
+            return indexes.computeIfAbsent(columns, _ -> {
+                Index index = new Index();
+                index.addChanges(changes, columns);
+                return index;
+            });
+        }
     }
 
-    private List<Update> lookUpUpdates(KeyCondition.Equal condition, long afterTimestamp, long timestamp) {
-        Map<Bytes, ArrayDeque<Change>> index =
-                indexes.computeIfAbsent(condition.columns(), columns -> addToIndex(new HashMap<>(), columns, changes));
-        List<Update> updates = new ArrayList<>();
-        for (Bytes key : condition.keys()) {
-            ArrayDeque<Change> keyChanges = index.get(key);
-            if (keyChanges == null) {
-                continue;
+    /** A change in two immutable lists, newest first: of all changes of its segment, and of those with its key. */
+    private static final class Link {
+        private final Change change;
+        private final Bytes key;
+        private final @Nullable Link older;
+        private final @Nullable Link olderWithKey;
+
+        Link(Change change, Bytes key, @Nullable Link older, @Nullable Link olderWithKey) {
+            this.change = change;
+            this.key = key;
+            this.older = older;
+            this.olderWithKey = olderWithKey;
+        }
+    }
+
+    private static final class Index {
+        private final Map<Bytes, Link> newestByKey = new ConcurrentHashMap<>();
+        private volatile @Nullable Link newest;
+
+        void addChanges(List<Change> changes, List<Integer> columns) {
+            Link link = newest;
+            for (Change change : changes) {
+                Bytes key = KeyCodec.encodeColumns(change.update().row(), columns);
+                link = new Link(change, key, link, newestByKey.get(key));
+                newestByKey.put(key, link);
             }
-            for (Iterator<Change> newest = keyChanges.descendingIterator(); newest.hasNext(); ) {
-                Change change = newest.next();
-                if (change.timestamp() <= afterTimestamp) {
-                    break;
+            newest = link;
+        }
+
+        void collectUpdates(KeyCondition.Equal condition, Selection selection) {
+            Link first = newest;
+            Link end = first;
+            for (int count = 1; count < condition.keys().size() && end != null && selection.reaches(end); count++) {
+                end = end.older;
+            }
+            if (end == null || !selection.reaches(end)) {
+                // The range has fewer changes than the condition has keys.
+                for (Link link = first; link != null && selection.reaches(link); link = link.older) {
+                    if (condition.keys().contains(link.key)) {
+                        selection.addIfInRange(link);
+                    }
                 }
-                if (change.timestamp() <= timestamp) {
-                    updates.add(change.update());
+                return;
+            }
+            for (Bytes key : condition.keys()) {
+                for (Link link = newestByKey.get(key);
+                        link != null && selection.reaches(link);
+                        link = link.olderWithKey) {
+                    selection.addIfInRange(link);
                 }
             }
         }
-        return updates;
-    }
-
-    private static Map<Bytes, ArrayDeque<Change>> addToIndex(
-            Map<Bytes, ArrayDeque<Change>> index, List<Integer> columns, Collection<Change> added) {
-        for (Change change : added) {
-            index.computeIfAbsent(KeyCodec.encodeColumns(change.update().row(), columns), _ -> new ArrayDeque<>(2))
-                    .add(change);
-        }
-        return index;
     }
 }

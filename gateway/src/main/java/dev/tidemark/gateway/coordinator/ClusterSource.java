@@ -6,6 +6,7 @@ import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
@@ -13,10 +14,10 @@ import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Transport;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,25 +44,26 @@ public final class ClusterSource implements DataSource {
     /** A look-up of more keys than this is treated like a scan. */
     private static final int MAX_INTERACTIVE_KEY_COUNT = 1024;
 
+    /** What a request that returns nothing costs in each partition, in the unit of {@link RecentChanges}. */
+    private static final long PARTITION_COST = 2;
+
+    /** The same for a read of a group of a join, which would pass over a table's changes since the view's progress. */
+    private static final long JOIN_GROUP_COST = 1024;
+
     private static final Endpoint<WorkerProtocol.ReadRequest, WorkerProtocol.ReadResponse> BULK_READ =
             WorkerProtocol.READ.withLane(Lane.BULK);
 
     private final Transport transport;
     private final WorkerCall.Context context;
-    private final RecentChanges recentChanges;
+
     private final ResultCache results;
     private final Supplier<Catalog> catalog;
     private final AtomicLong scannedRowCount = new AtomicLong();
     private final AtomicLong changeCount = new AtomicLong();
 
-    ClusterSource(
-            Transport transport,
-            WorkerCall.Context context,
-            RecentChanges recentChanges,
-            ResultCache results,
-            Supplier<Catalog> catalog) {
+    ClusterSource(Transport transport, WorkerCall.Context context, ResultCache results, Supplier<Catalog> catalog) {
         this.results = results;
-        this.recentChanges = recentChanges;
+
         this.transport = transport;
         this.context = context;
         this.catalog = catalog;
@@ -68,12 +71,12 @@ public final class ClusterSource implements DataSource {
 
     /** Returns a source whose rows have the columns of {@code fixedCatalog}, whatever DDL follows. */
     public ClusterSource withCatalog(Catalog fixedCatalog) {
-        return new ClusterSource(transport, context, recentChanges, results, () -> fixedCatalog);
+        return new ClusterSource(transport, context, results, () -> fixedCatalog);
     }
 
     /** Returns a source whose pages count in {@code memory} until they have been consumed. */
     public ClusterSource withMemory(MemoryContext memory) {
-        return new ClusterSource(transport, context.withMemory(memory), recentChanges, results, catalog);
+        return new ClusterSource(transport, context.withMemory(memory), results, catalog);
     }
 
     /** Changes with the timestamps of their transactions, in no order. */
@@ -84,7 +87,7 @@ public final class ClusterSource implements DataSource {
 
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
-        return openCursor(spec, null, timestamp, false);
+        return readCached(spec, timestamp, getRequestCost(), wider -> openCursor(wider, null, timestamp, false));
     }
 
     @Override
@@ -96,7 +99,9 @@ public final class ClusterSource implements DataSource {
 
     @Override
     public UpdateCursor readRecentChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        List<Update> updates = findRecentChanges(spec, afterTimestamp, timestamp);
+        List<Update> updates = usesSharedChanges(spec)
+                ? results.findChanges(spec, afterTimestamp, timestamp, JOIN_GROUP_COST, new TableReader(spec.tableId()))
+                : null;
         return updates == null
                 ? readChanges(spec, afterTimestamp, timestamp)
                 : UpdateCursor.of(Updates.accumulate(spec, updates));
@@ -108,50 +113,36 @@ public final class ClusterSource implements DataSource {
         readCached(
                         spec.withReduction(new ReadSpec.Packed(columns)),
                         timestamp,
-                        () -> UpdateCursor.of(PackedRows.packRows(read(spec, timestamp), columns)))
+                        JOIN_GROUP_COST,
+                        _ -> UpdateCursor.of(PackedRows.packRows(read(spec, timestamp), columns)))
                 .drain(packed::add);
         return packed;
     }
 
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
-        return readCached(spec, timestamp, () -> shortcut.opener().apply(this));
+        return readCached(
+                spec, timestamp, JOIN_GROUP_COST, _ -> shortcut.opener().apply(this));
     }
 
-    private UpdateCursor readCached(ReadSpec spec, long timestamp, Supplier<UpdateCursor> opener) {
-        return findSharedCondition(spec) == null
-                ? opener.get()
-                : results.readResult(spec, timestamp, (after, last) -> findRecentChanges(spec, after, last), opener);
+    private UpdateCursor readCached(
+            ReadSpec spec, long timestamp, long readCost, Function<ReadSpec, UpdateCursor> opener) {
+        return ResultCache.isCacheable(spec) && usesSharedChanges(spec)
+                ? results.readResult(spec, timestamp, readCost, new TableReader(spec.tableId()), opener)
+                : opener.apply(spec);
     }
 
-    /** Returns the condition of {@code spec} if {@link RecentChanges} can serve it. A reader of one replica bypasses that. */
-    private KeyCondition.@Nullable Equal findSharedCondition(ReadSpec spec) {
-        return spec.condition() instanceof KeyCondition.Equal equal
-                        && context.replicaIndex() == null
-                        && (spec.reduction() == null
-                                || spec.reduction() instanceof ReadSpec.Accumulate
-                                || spec.reduction() instanceof ReadSpec.Packed)
-                ? equal
-                : null;
+    /** A reader of one replica must see that replica's own rows. */
+    private boolean usesSharedChanges(ReadSpec spec) {
+        return context.replicaIndex() == null
+                && !(spec.condition() instanceof KeyCondition.Range)
+                && !(spec.condition() instanceof KeyCondition.Equal equal
+                        && equal.keys().size() > MAX_INTERACTIVE_KEY_COUNT)
+                && catalog.get().getTable(spec.tableId()).kind() == TableKind.BASE;
     }
 
-    private @Nullable List<Update> findRecentChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        KeyCondition.Equal condition = findSharedCondition(spec);
-        List<Update> updates = condition == null
-                ? null
-                : recentChanges.findUpdates(
-                        catalog.get().getTable(spec.tableId()),
-                        condition,
-                        afterTimestamp,
-                        timestamp,
-                        (after, last) -> readHistory(ReadSpec.of(spec.tableId(), KeyCondition.ALL), after, last),
-                        context.cancellation().get());
-        if (updates != null && !updates.isEmpty()) {
-            RowSelector selector = RowSelector.compile(spec);
-            updates.removeIf(update -> !selector.matchesFilter(update.row()));
-            changeCount.addAndGet(updates.size());
-        }
-        return updates;
+    private long getRequestCost() {
+        return PARTITION_COST * context.topology().get().getPartitionCount();
     }
 
     @Override
@@ -297,6 +288,39 @@ public final class ClusterSource implements DataSource {
         @Override
         public void close() {
             call.close();
+        }
+    }
+
+    private final class TableReader implements RecentChanges.Reader {
+        private final int tableId;
+
+        TableReader(int tableId) {
+            this.tableId = tableId;
+        }
+
+        @Override
+        public int getTableId() {
+            return tableId;
+        }
+
+        @Override
+        public long getCatalogVersion() {
+            return catalog.get().version();
+        }
+
+        @Override
+        public long getRequestCost() {
+            return ClusterSource.this.getRequestCost();
+        }
+
+        @Override
+        public Cancellation getCancellation() {
+            return context.cancellation().get();
+        }
+
+        @Override
+        public HistoryCursor readHistory(long afterTimestamp, long timestamp) {
+            return ClusterSource.this.readHistory(ReadSpec.of(tableId, KeyCondition.ALL), afterTimestamp, timestamp);
         }
     }
 

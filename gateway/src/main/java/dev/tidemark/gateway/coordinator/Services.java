@@ -44,6 +44,7 @@ record Services(
             Transport transport,
             LeaderCaller leader) {
         SequencerClient sequencer = new SequencerClient(leader, platform);
+        RecentChanges recentChanges = new RecentChanges(resources.memory());
         return new Services(
                 platform.generateRandom(),
                 platform,
@@ -58,9 +59,9 @@ record Services(
                 new ReplicaChooser(nodeId, platform),
                 new SequenceCache(sequencer, platform),
                 new SentPlans(),
-                new RecentChanges(resources.memory()),
+                recentChanges,
                 new CheapPlans(),
-                new ResultCache(resources.memory()),
+                new ResultCache(resources.memory(), recentChanges),
                 ConcurrentHashMap.newKeySet(),
                 new Cancellation());
     }
@@ -85,7 +86,6 @@ record Services(
                         cancellation,
                         replicaIndex,
                         memory),
-                recentChanges,
                 results,
                 catalog);
     }

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.operator.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ObservedSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
@@ -15,18 +16,17 @@ import java.util.concurrent.atomic.AtomicLong;
  * Stops one maintenance transaction that writes far more than it reads. A few bytes of input can stand for more rows of a join
  * or a set-returning function than the disks hold, and a node stops when its disk is full. Any thread may read through it.
  */
-final class WideningGuard implements DataSource {
+final class WideningGuard extends ObservedSource {
     /** A transaction may write this much whatever it reads. */
     static final long MAX_UNCHECKED_BYTES = 4L << 30;
 
     static final int MAX_WIDENING_FACTOR = 64;
 
-    private final DataSource source;
     private final AtomicLong readBytes = new AtomicLong();
     private long writtenBytes;
 
     WideningGuard(DataSource source) {
-        this.source = source;
+        super(source);
     }
 
     /** Counts a row of the transaction, and throws 54000 past the limit. One thread calls it. */
@@ -40,26 +40,7 @@ final class WideningGuard implements DataSource {
     }
 
     @Override
-    public UpdateCursor read(ReadSpec spec, long timestamp) {
-        return countReadRows(source.read(spec, timestamp));
-    }
-
-    @Override
-    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        return countReadRows(source.readChanges(spec, afterTimestamp, timestamp));
-    }
-
-    @Override
-    public boolean servesCommittedHistory() {
-        return source.servesCommittedHistory();
-    }
-
-    @Override
-    public boolean isThreadSafe() {
-        return source.isThreadSafe();
-    }
-
-    private UpdateCursor countReadRows(UpdateCursor cursor) {
+    protected UpdateCursor observeRead(ReadSpec spec, UpdateCursor cursor) {
         return Cursors.create(
                 () -> {
                     List<Update> batch = cursor.next();

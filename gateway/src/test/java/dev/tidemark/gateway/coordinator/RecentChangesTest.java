@@ -1,35 +1,27 @@
 package dev.tidemark.gateway.coordinator;
 
+import static dev.tidemark.gateway.coordinator.FakeHistory.STEP_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.Cancellation;
-import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
-import dev.tidemark.dataflow.source.UpdateCursor;
-import dev.tidemark.sql.catalog.SystemTables;
-import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecentChangesTest {
-    private static final TableDefinition TABLE = SystemTables.VIEW_PROGRESS;
-    private static final int KEY_COUNT = 8;
-    private static final long STEP_MICROS = 1000;
+    private static final int STEP_COUNT = 8100;
 
-    private final AtomicLong fetchedCount = new AtomicLong();
+    private final FakeHistory history = new FakeHistory(1, STEP_COUNT);
 
     @ParameterizedTest
     @ValueSource(longs = {1 << 20, 1 << 30})
@@ -37,21 +29,23 @@ class RecentChangesTest {
         MemoryPool pool = new MemoryPool(poolBytes);
         RecentChanges changes = new RecentChanges(pool);
         AtomicLong clock = new AtomicLong(100 * STEP_MICROS);
+        AtomicLong seeds = new AtomicLong();
         Callable<Integer> reader = () -> {
-            Random random = new Random(clock.get());
+            Random random = new Random(seeds.incrementAndGet());
             int servedCount = 0;
             for (int index = 0; index < 2000; index++) {
                 long timestamp = clock.addAndGet(STEP_MICROS) - random.nextInt(3000);
-                long afterTimestamp = timestamp - random.nextInt(50_000);
-                long key = random.nextInt(KEY_COUNT);
-                var condition = new KeyCondition.Equal(List.of(0), Set.of(KeyCodec.encode(key)));
-                List<Update> actual = changes.findUpdates(
-                        TABLE, condition, afterTimestamp, timestamp, this::readHistory, new Cancellation());
-                if (actual != null) {
+                long afterTimestamp = timestamp - random.nextInt(random.nextBoolean() ? 3000 : 50_000);
+                KeyCondition.Equal condition = FakeHistory.selectGroups(
+                        random.longs(1 + random.nextInt(12), 0, 16).toArray());
+                List<Update> actual = changes.findUpdates(history, condition, afterTimestamp, timestamp, 1000, 1000);
+                if (actual == null) {
+                    changes.recordMiss(history, timestamp, 1000);
+                } else {
                     servedCount++;
                     assertThat(actual)
-                            .containsExactlyInAnyOrderElementsOf(listUpdates(afterTimestamp, timestamp).stream()
-                                    .filter(update -> update.row().getLong(0) == key)
+                            .containsExactlyInAnyOrderElementsOf(history.listUpdates(afterTimestamp, timestamp).stream()
+                                    .filter(update -> condition.matches(update.row()))
                                     .toList());
                 }
             }
@@ -65,37 +59,29 @@ class RecentChangesTest {
         }
 
         assertThat(servedCount).isPositive();
-        assertThat(fetchedCount.get()).isLessThan(2 * clock.get() / STEP_MICROS);
+        assertThat(history.getFetchedCount())
+                .isLessThanOrEqualTo(history.listUpdates(0, clock.get()).size());
+        assertThat(pool.getUsedBytes()).isLessThan(poolBytes / 8);
         changes.discardIdleWindows(Long.MAX_VALUE);
         assertThat(pool.getUsedBytes()).isZero();
     }
 
-    /** Every multiple of {@link #STEP_MICROS} inserts one row of a key and that timestamp. */
-    private static List<Update> listUpdates(long afterTimestamp, long timestamp) {
-        return LongStream.rangeClosed(afterTimestamp / STEP_MICROS + 1, timestamp / STEP_MICROS)
-                .mapToObj(step -> new Update(Row.of(step % KEY_COUNT, step * STEP_MICROS), 1))
-                .toList();
-    }
-
-    private ClusterSource.HistoryCursor readHistory(long afterTimestamp, long timestamp) {
-        List<Update> updates = listUpdates(afterTimestamp, timestamp).reversed();
-        fetchedCount.addAndGet(updates.size());
-        UpdateCursor cursor = UpdateCursor.of(updates);
-        return new ClusterSource.HistoryCursor() {
-            @Override
-            public List<Long> getTimestamps() {
-                return updates.stream().map(update -> update.row().getLong(1)).toList();
+    @Test
+    void readersThatAreRarerThanChangesFetchFewOfThem() {
+        RecentChanges changes = new RecentChanges(new MemoryPool(1 << 30));
+        long lastTimestamp = STEP_COUNT * STEP_MICROS;
+        long intervalMicros = 100 * STEP_MICROS;
+        // Earlier readers have opened the window.
+        changes.recordMiss(history, 0, 4096);
+        for (long timestamp = intervalMicros; timestamp < lastTimestamp; timestamp += intervalMicros) {
+            if (changes.findUpdates(
+                            history, FakeHistory.selectGroups(0), timestamp - intervalMicros, timestamp, 1000, 24)
+                    == null) {
+                changes.recordMiss(history, timestamp, 24);
             }
+        }
 
-            @Override
-            public List<Update> next() {
-                return cursor.next();
-            }
-
-            @Override
-            public void close() {
-                cursor.close();
-            }
-        };
+        assertThat(history.getFetchedCount())
+                .isBetween(1L, history.listUpdates(0, lastTimestamp).size() / 8L);
     }
 }

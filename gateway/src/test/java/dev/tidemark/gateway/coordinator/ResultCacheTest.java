@@ -1,63 +1,122 @@
 package dev.tidemark.gateway.coordinator;
 
+import static dev.tidemark.gateway.coordinator.FakeHistory.STEP_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.Updates;
-import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ResultCacheTest {
-    private static final KeyCondition CONDITION = new KeyCondition.Equal(List.of(0), Set.of(KeyCodec.encode(1L)));
-    private static final ReadSpec.Columns COLUMNS = new ReadSpec.Columns(List.of(1));
-    private static final Accumulation SUM = new Accumulation(
-            null, List.of(new Expression.Column(0, SqlType.INT8)), List.of(new Expression.Column(1, SqlType.INT8)));
+    private static final int STEP_COUNT = 2000;
+    private static final long READ_COST = 4096;
+    private static final ReadSpec.Columns COLUMNS = new ReadSpec.Columns(List.of(2));
+    private static final Expression GROUP = new Expression.Column(1, SqlType.INT8);
+    private static final Expression VALUE = new Expression.Column(2, SqlType.INT8);
+    private static final Expression IS_SMALL =
+            new Expression.Comparison(ComparisonOperator.LESS, VALUE, new Expression.Constant(7L, SqlType.INT8));
+    private static final List<SortKey> ORDER = List.of(new SortKey(2, true, true), new SortKey(0, true, true));
 
-    private final ResultCache cache = new ResultCache(new MemoryPool(1 << 30));
-    private int readCount;
+    private final MemoryPool pool = new MemoryPool(1 << 30);
+    private final ResultCache cache = new ResultCache(pool, new RecentChanges(pool));
+    private final FakeHistory history = new FakeHistory(2, STEP_COUNT);
+    private int workerReadCount;
+
+    static Stream<ReadSpec> listReads() {
+        KeyCondition group = FakeHistory.selectGroups(1);
+        return Stream.of(
+                new ReadSpec(1, group, null, new ReadSpec.Packed(COLUMNS)),
+                new ReadSpec(
+                        1,
+                        FakeHistory.selectGroups(0, 2),
+                        IS_SMALL,
+                        new ReadSpec.Accumulate(new Accumulation(IS_SMALL, List.of(GROUP), List.of(VALUE)), null)),
+                new ReadSpec(
+                        1,
+                        KeyCondition.ALL,
+                        null,
+                        new ReadSpec.Accumulate(
+                                new Accumulation(null, List.of(GROUP, VALUE), List.of()),
+                                new ReadSpec.StoredAccumulation(2, KeyCondition.ALL, null))),
+                new ReadSpec(1, group, null, new ReadSpec.TopRows(ORDER, 1, false)),
+                new ReadSpec(1, group, IS_SMALL, new ReadSpec.TopRows(ORDER, 3, true)),
+                new ReadSpec(1, group, null, new ReadSpec.TopRows(ORDER, 8, false)));
+    }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void resultMovesToEarlierAndLaterTimestampsWithoutAnotherRead(boolean isPacked) {
-        ReadSpec spec = new ReadSpec(
-                1, CONDITION, null, isPacked ? new ReadSpec.Packed(COLUMNS) : new ReadSpec.Accumulate(SUM, null));
-        new Random(1).longs(200, 0, 50).forEach(timestamp -> {
-            List<Update> actual = new ArrayList<>();
-            cache.readResult(spec, timestamp, ResultCacheTest::listChanges, () -> {
-                        readCount++;
-                        return UpdateCursor.of(computeResult(spec, timestamp));
-                    })
-                    .drain(actual::add);
-            assertThat(actual).isEqualTo(computeResult(spec, timestamp));
-        });
-        assertThat(readCount).isOne();
+    @MethodSource("listReads")
+    void resultMovesToEarlierAndLaterTimestampsWithFewReads(ReadSpec spec) {
+        Random random = new Random(1);
+        for (long step = 10; step < STEP_COUNT; step++) {
+            checkRead(spec, step * STEP_MICROS - random.nextLong(4 * STEP_MICROS));
+        }
+
+        assertThat(workerReadCount).isLessThan(spec.reduction() instanceof ReadSpec.TopRows ? STEP_COUNT / 10 : 5);
     }
 
-    /** The only selected row holds the timestamp. */
-    private static List<Update> listChanges(long afterTimestamp, long timestamp) {
-        return afterTimestamp == timestamp
-                ? List.of()
-                : List.of(new Update(Row.of(1L, afterTimestamp), -1), new Update(Row.of(1L, timestamp), 1));
+    @ParameterizedTest
+    @MethodSource("listReads")
+    void resultIsNotSharedBetweenCatalogs(ReadSpec spec) {
+        for (long version : List.of(1L, 1L, 2L, 2L, 1L)) {
+            history.setCatalogVersion(version);
+            checkRead(spec, 100 * STEP_MICROS);
+        }
+
+        assertThat(workerReadCount).isEqualTo(3);
     }
 
-    private static List<Update> computeResult(ReadSpec spec, long timestamp) {
-        List<Update> rows = List.of(new Update(Row.of(1L, timestamp), 1));
-        return spec.reduction() instanceof ReadSpec.Packed
-                ? PackedRows.packRows(UpdateCursor.of(rows), COLUMNS)
-                : Updates.accumulate(spec, rows);
+    private void checkRead(ReadSpec spec, long timestamp) {
+        List<Update> actual = new ArrayList<>();
+        cache.readResult(spec, timestamp, READ_COST, history, read -> {
+                    workerReadCount++;
+                    return UpdateCursor.of(computeResult(read, timestamp));
+                })
+                .drain(actual::add);
+
+        assertThat(normalizeResult(spec, actual))
+                .containsExactlyInAnyOrderElementsOf(normalizeResult(spec, computeResult(spec, timestamp)));
+    }
+
+    private List<Update> computeResult(ReadSpec spec, long timestamp) {
+        List<Update> rows = history.listRows(timestamp).stream()
+                .filter(RowSelector.compile(spec)::matches)
+                .map(row -> new Update(row, 1))
+                .toList();
+        return switch (spec.reduction()) {
+            case ReadSpec.Packed _ -> PackedRows.packRows(UpdateCursor.of(rows), COLUMNS);
+            case ReadSpec.TopRows _ -> normalizeResult(spec, rows);
+            case null, default -> Updates.accumulate(spec, rows);
+        };
+    }
+
+    /** Removes what a read may return in any order or beyond its limit. */
+    private static List<Update> normalizeResult(ReadSpec spec, List<Update> rows) {
+        return switch (spec.reduction()) {
+            case ReadSpec.Packed _ -> PackedRows.unpackRows(PackedRows.findValue(rows));
+            case ReadSpec.TopRows top ->
+                rows.stream()
+                        .sorted(Comparator.comparing(Update::row, new RowOrder(ORDER)))
+                        .limit(top.limit())
+                        .toList();
+            case null, default -> rows;
+        };
     }
 }

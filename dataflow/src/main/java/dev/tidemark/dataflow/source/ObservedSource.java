@@ -1,0 +1,50 @@
+package dev.tidemark.dataflow.source;
+
+import dev.tidemark.core.Update;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Passes every read on to another source, and shows it to {@link #observeRead}. */
+public abstract class ObservedSource implements DataSource {
+    protected final DataSource source;
+
+    protected ObservedSource(DataSource source) {
+        this.source = source;
+    }
+
+    /** Returns {@code updates}, which are the rows or the changes of {@code spec}, or a cursor that wraps them. */
+    protected abstract UpdateCursor observeRead(ReadSpec spec, UpdateCursor updates);
+
+    @Override
+    public final UpdateCursor read(ReadSpec spec, long timestamp) {
+        return observeRead(spec, source.read(spec, timestamp));
+    }
+
+    @Override
+    public final UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
+        return observeRead(spec, source.read(spec, timestamp, shortcut));
+    }
+
+    @Override
+    public final List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
+        List<Update> packed = new ArrayList<>(1);
+        observeRead(spec, UpdateCursor.of(source.readPacked(spec, columns, timestamp)))
+                .drain(packed::add);
+        return packed;
+    }
+
+    @Override
+    public final UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        return observeRead(spec, source.readChanges(spec, afterTimestamp, timestamp));
+    }
+
+    @Override
+    public final boolean servesCommittedHistory() {
+        return source.servesCommittedHistory();
+    }
+
+    @Override
+    public final boolean isThreadSafe() {
+        return source.isThreadSafe();
+    }
+}
