@@ -16,6 +16,7 @@ import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +38,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
                 nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, resources, transport, LeaderCaller.of(leader)));
         services.snapshots().startPolling();
         registry.gauge("tidemark.coordinator.history.holds", services.holds(), Set::size);
+        FunctionCounter.builder("tidemark.view.cache.hits", services.results(), ResultCache::getHitCount)
+                .register(registry);
     }
 
     /** Returns what this gateway reports in its heartbeats, and frees its idle windows of changes. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class ResultCache {
 
     private final Cache<Object, Entry> entries;
     private final RecentChanges changes;
+    private final LongAdder hitCount = new LongAdder();
 
     /** @param last for first rows, the row up to which {@code rows} are complete, or null if they are the whole selection */
     private record Result(
@@ -73,18 +75,22 @@ final class ResultCache {
                 .build();
     }
 
+    long getHitCount() {
+        return hitCount.sum();
+    }
+
     /** Returns whether changes can move the result of {@code spec}. Its condition must not be a range. */
     static boolean isCacheable(ReadSpec spec) {
         return switch (spec.reduction()) {
-                    case ReadSpec.Accumulate accumulate ->
-                        accumulate.accumulation().extremeKeyCount() == 0;
-                    case ReadSpec.TopRows top ->
-                        top.projection() == null
-                                && top.limit() <= (top.isHint() ? ReadSpec.TopRows.MAX_EXACT_HINT_ROW_COUNT : MAX_FIRST_ROW_COUNT);
-                    case ReadSpec.Packed _ -> true;
-                    case ReadSpec.Columns _ -> false;
-                    case null -> false;
-                };
+            case ReadSpec.Accumulate accumulate -> accumulate.accumulation().extremeKeyCount() == 0;
+            case ReadSpec.TopRows top ->
+                top.projection() == null
+                        && top.limit()
+                                <= (top.isHint() ? ReadSpec.TopRows.MAX_EXACT_HINT_ROW_COUNT : MAX_FIRST_ROW_COUNT);
+            case ReadSpec.Packed _ -> true;
+            case ReadSpec.Columns _ -> false;
+            case null -> false;
+        };
     }
 
     /**
@@ -146,9 +152,8 @@ final class ResultCache {
             cachedSpec = spec.reduction() instanceof ReadSpec.TopRows top
                     ? spec.withReduction(new ReadSpec.TopRows(top.order(), top.limit() + 1, false))
                     : spec;
-            key = spec.reduction() instanceof ReadSpec.Accumulate(_, ReadSpec.StoredAccumulation stored)
-                            && stored != null
-                    ? stored
+            key = spec.reduction() instanceof ReadSpec.Accumulate accumulate && accumulate.stored() != null
+                    ? accumulate.stored()
                     : cachedSpec;
         }
 
@@ -163,6 +168,7 @@ final class ResultCache {
                 if (result == null) {
                     return readFromWorkers(entry);
                 }
+                hitCount.increment();
                 storeResult(entry, result);
                 return UpdateCursor.of(result.rows());
             });
