@@ -85,15 +85,7 @@ record AnchoredJoin(
             NodeCompiler compiler, Catalog catalog, Plan.ViewScan scan, List<Integer> keyColumns) {
         ViewFragment fragment = catalog.getFragment(scan.fragmentId());
         LinearPlan rows = LinearPlan.collapse(scan.rows());
-        if (fragment.layout() == null
-                || !(rows.source() instanceof Plan.Join join)
-                || join.kind() != Plan.JoinKind.INNER
-                || join.residual() != null
-                || join.keys().isEmpty()
-                || join.keys().stream().anyMatch(Plan.JoinKey::nullsMatch)
-                || Iterables.any(
-                        Iterables.concat(rows.conjuncts(), rows.outputs().subList(0, fragment.keyWidth())),
-                        LinearPlan::canFail)) {
+        if (!(rows.source() instanceof Plan.Join join) || !isAggregateOfEquiJoin(fragment, rows, join)) {
             return null;
         }
         List<Integer> joinedKeys = mapColumns(rows, keyColumns);
@@ -178,6 +170,18 @@ record AnchoredJoin(
                         .map(column -> joinedGroupColumns.indexOf(anchorSide.offset() + column))
                         .toList(),
                 needsContext ? null : new Object());
+    }
+
+    /** Returns whether {@code rows}, over {@code join}, also have conditions and keys that cannot fail. */
+    private static boolean isAggregateOfEquiJoin(ViewFragment fragment, LinearPlan rows, Plan.Join join) {
+        return fragment.layout() != null
+                && join.kind() == Plan.JoinKind.INNER
+                && join.residual() == null
+                && !join.keys().isEmpty()
+                && join.keys().stream().noneMatch(Plan.JoinKey::nullsMatch)
+                && !Iterables.any(
+                        Iterables.concat(rows.conjuncts(), rows.outputs().subList(0, fragment.keyWidth())),
+                        LinearPlan::canFail);
     }
 
     private static Node compileAnchors(NodeCompiler compiler, Plan anchors, List<Integer> keyColumns) {
