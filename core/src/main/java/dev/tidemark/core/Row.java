@@ -1,6 +1,5 @@
 package dev.tidemark.core;
 
-import dev.tidemark.core.codec.ValueCodec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;

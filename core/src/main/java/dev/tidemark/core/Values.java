@@ -1,6 +1,5 @@
 package dev.tidemark.core;
 
-import dev.tidemark.core.codec.KeyCodec;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -35,5 +34,14 @@ public final class Values {
             }
         }
         return Integer.compare(left.length(), right.length());
+    }
+
+    /** Returns whether {@code type} has values that compare equal but differ, such as {@code 1.0} and {@code 1.00}. */
+    public static boolean canDiffer(SqlType type) {
+        return switch (type.kind()) {
+            case NUMERIC, BPCHAR -> type.precision() < 0;
+            case FLOAT4, FLOAT8, INTERVAL, JSONB, RECORD -> true;
+            default -> false;
+        };
     }
 }

@@ -2,7 +2,6 @@ package dev.tidemark.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.codec.KeyCodec;
 import java.math.BigDecimal;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,8 @@
 package dev.tidemark.log;
 
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;

@@ -5,6 +5,7 @@ import dev.tidemark.server.admin.ClusterCommand;
 import dev.tidemark.server.backup.BackupCommand;
 import dev.tidemark.server.node.NodeCommand;
 import dev.tidemark.server.security.SecurityCommand;
+import dev.tidemark.server.support.OperatorException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;

@@ -1,7 +1,7 @@
 package dev.tidemark.transport;
 
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import io.netty.util.Timeout;
 import io.netty.util.Timer;
 import io.netty.util.TimerTask;

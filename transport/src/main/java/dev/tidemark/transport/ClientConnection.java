@@ -1,6 +1,6 @@
 package dev.tidemark.transport;
 
-import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.ByteReader;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -1,7 +1,7 @@
 package dev.tidemark.transport;
 
 import com.google.common.base.Preconditions;
-import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;

@@ -1,7 +1,7 @@
 package dev.tidemark.transport;
 
 import com.google.common.base.Preconditions;
-import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.ByteWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.concurrent.atomic.LongAdder;

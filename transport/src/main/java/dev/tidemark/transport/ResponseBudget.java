@@ -1,6 +1,6 @@
 package dev.tidemark.transport;
 
-import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.ByteWriter;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;

@@ -2,8 +2,8 @@ package dev.tidemark.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.codec.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;

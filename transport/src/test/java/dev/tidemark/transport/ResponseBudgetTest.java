@@ -3,7 +3,7 @@ package dev.tidemark.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.function.Consumer;

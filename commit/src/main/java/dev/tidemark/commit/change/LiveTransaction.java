@@ -2,7 +2,7 @@ package dev.tidemark.commit.change;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
-import dev.tidemark.dataflow.operator.Cursors;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;

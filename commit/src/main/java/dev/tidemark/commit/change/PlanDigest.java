@@ -1,8 +1,8 @@
 package dev.tidemark.commit.change;
 
 import com.google.common.hash.Hashing;
+import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.codec.ByteReader;
 
 /** The first 128 bits of the SHA-256 hash of an encoded plan, which stand for that plan in commit requests. */
 public record PlanDigest(long high, long low) {

@@ -6,7 +6,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
-import dev.tidemark.dataflow.ResultOrdering;
+import dev.tidemark.dataflow.sort.ResultOrdering;
 import dev.tidemark.dataflow.sort.SpillQueue;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;

@@ -1,8 +1,8 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import java.util.List;
 

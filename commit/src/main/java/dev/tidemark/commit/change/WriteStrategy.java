@@ -1,6 +1,6 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.dataflow.DataflowPlan;
+import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;

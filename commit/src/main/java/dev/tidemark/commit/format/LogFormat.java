@@ -1,10 +1,10 @@
 package dev.tidemark.commit.format;
 
 import com.google.common.base.Verify;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;

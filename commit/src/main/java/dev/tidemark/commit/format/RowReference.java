@@ -1,9 +1,9 @@
 package dev.tidemark.commit.format;
 
 import com.google.common.hash.Hashing;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.ByteWriter;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;

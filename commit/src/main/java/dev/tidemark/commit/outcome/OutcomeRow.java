@@ -2,12 +2,12 @@ package dev.tidemark.commit.outcome;
 
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.tidemark.commit.outcome;
 
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -2,9 +2,9 @@ package dev.tidemark.commit.protocol;
 
 import dev.tidemark.commit.change.CarriedRead;
 import dev.tidemark.commit.change.WorkingSet;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;

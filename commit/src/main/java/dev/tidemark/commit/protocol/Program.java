@@ -2,8 +2,8 @@ package dev.tidemark.commit.protocol;
 
 import dev.tidemark.commit.change.DrawnValue;
 import dev.tidemark.commit.change.PlanDigest;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;

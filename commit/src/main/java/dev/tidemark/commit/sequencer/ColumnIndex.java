@@ -2,9 +2,9 @@ package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.format.EncodedChange;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.WorkBudget;
-import dev.tidemark.core.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;

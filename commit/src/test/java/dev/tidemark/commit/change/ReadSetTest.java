@@ -2,8 +2,8 @@ package dev.tidemark.commit.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.List;

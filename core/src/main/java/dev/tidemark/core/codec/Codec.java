@@ -1,5 +1,8 @@
 package dev.tidemark.core.codec;
 
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
+
 /** Converts values of one type to and from bytes. Implementations are stateless, so any thread may use them. */
 public interface Codec<T> {
     void write(ByteWriter writer, T value);

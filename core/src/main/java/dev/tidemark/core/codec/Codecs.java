@@ -1,8 +1,11 @@
 package dev.tidemark.core.codec;
 
 import com.google.common.base.Preconditions;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.ValueCodec;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;

@@ -4,6 +4,8 @@ import com.google.common.base.Defaults;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;

@@ -1,4 +1,4 @@
-/** Binary encodings of values, keys and records. They appear in the log and on disk, so changes must stay compatible. */
+/** Binary encodings of records, derived from their declarations. They appear in the log and on disk, so changes must stay compatible. */
 @NullMarked
 package dev.tidemark.core.codec;
 

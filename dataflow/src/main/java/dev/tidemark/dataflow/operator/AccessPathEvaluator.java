@@ -2,10 +2,10 @@ package dev.tidemark.dataflow.operator;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.ByteWriter;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.ExpressionCompiler;

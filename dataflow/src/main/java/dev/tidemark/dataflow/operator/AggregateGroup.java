@@ -9,7 +9,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.ExactSum;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.AggregateCall;
-import dev.tidemark.sql.view.AggregateLayout;
+import dev.tidemark.sql.plan.AggregateLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -8,20 +8,20 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.Values;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.logical.EqualValues;
 import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
-import dev.tidemark.sql.view.LinearPlan;
-import dev.tidemark.sql.view.ViewFragment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -278,7 +278,7 @@ record AnchoredJoin(
     }
 
     private static boolean isExact(SqlType type) {
-        return !type.isArray() && !EqualValues.canDiffer(type);
+        return !type.isArray() && !Values.canDiffer(type);
     }
 
     /** Returns whether {@code plan} only joins, filters and projects tables, and cannot fail. */

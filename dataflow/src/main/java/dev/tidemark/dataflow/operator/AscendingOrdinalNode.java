@@ -2,11 +2,12 @@ package dev.tidemark.dataflow.operator;
 
 import com.google.common.base.Verify;
 import com.google.common.collect.AbstractIterator;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.dataflow.sort.ExternalSort;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;

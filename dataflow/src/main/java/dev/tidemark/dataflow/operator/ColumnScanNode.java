@@ -3,7 +3,7 @@ package dev.tidemark.dataflow.operator;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.view.LinearPlan;
+import dev.tidemark.sql.plan.LinearPlan;
 import java.util.List;
 
 /**

@@ -1,8 +1,9 @@
 package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;

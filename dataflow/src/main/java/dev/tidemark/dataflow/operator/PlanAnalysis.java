@@ -2,13 +2,13 @@ package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
-import dev.tidemark.sql.view.LinearPlan;
-import dev.tidemark.sql.view.ViewFragment;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;

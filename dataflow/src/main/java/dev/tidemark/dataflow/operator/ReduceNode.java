@@ -5,7 +5,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.view.AggregateLayout;
+import dev.tidemark.sql.plan.AggregateLayout;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import dev.tidemark.core.Multiset;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.dataflow.Dataflow;
 import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
 import java.util.function.ObjLongConsumer;

@@ -2,6 +2,7 @@ package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;

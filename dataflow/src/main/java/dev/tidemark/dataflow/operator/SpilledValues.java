@@ -1,10 +1,10 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
-import dev.tidemark.core.codec.ByteWriter;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.sort.ExternalSort;
 import dev.tidemark.dataflow.sort.MergeReader;
 import dev.tidemark.dataflow.sort.SpillStore;

@@ -3,6 +3,7 @@ package dev.tidemark.dataflow.operator;
 import com.google.common.collect.Lists;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadShortcut;

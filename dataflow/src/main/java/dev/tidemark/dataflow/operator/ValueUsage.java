@@ -1,6 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.sql.view.AggregateLayout;
+import dev.tidemark.sql.plan.AggregateLayout;
 
 /** What the outputs of an aggregation need of the values of one key. */
 record ValueUsage(boolean needsLeast, boolean needsGreatest, boolean needsDistinct, boolean needsCollection) {

@@ -5,7 +5,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.RowSizeLimit;
 import dev.tidemark.dataflow.source.UpdateCursor;
-import dev.tidemark.sql.view.ViewFragment;
+import dev.tidemark.sql.catalog.ViewFragment;
 
 /** Fails the additive rows of a view's definition that exceed {@link RowSizeLimit#VIEW}, as its replicas do. */
 final class ViewRowLimitNode extends LinearNode {

@@ -3,15 +3,16 @@ package dev.tidemark.dataflow.operator;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.AggregateLayout;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
-import dev.tidemark.sql.view.AggregateLayout;
-import dev.tidemark.sql.view.LinearPlan;
-import dev.tidemark.sql.view.ViewFragment;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -117,7 +118,7 @@ final class ViewScanCompiler {
                         new Expression.Constant(Row.of(values.toArray()), type.toArrayType())));
             }
         }
-        return fragment.createScan(scan.access(), Expressions.combineConjuncts(conjuncts), catalog);
+        return Optimizer.createViewScan(fragment, scan.access(), Expressions.combineConjuncts(conjuncts), catalog);
     }
 
     private static boolean hasFilteredScan(Plan plan) {

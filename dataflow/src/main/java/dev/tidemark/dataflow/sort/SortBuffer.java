@@ -1,6 +1,6 @@
 package dev.tidemark.dataflow.sort;
 
-import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

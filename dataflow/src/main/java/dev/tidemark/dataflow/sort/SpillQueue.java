@@ -1,8 +1,8 @@
 package dev.tidemark.dataflow.sort;
 
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.codec.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.tidemark.dataflow.sort;
 
 import com.google.common.base.Throwables;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
 import java.util.ArrayDeque;

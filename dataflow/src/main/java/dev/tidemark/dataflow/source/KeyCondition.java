@@ -1,13 +1,13 @@
 package dev.tidemark.dataflow.source;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.KeyCodec;
 import java.util.List;
 import java.util.Set;
 
 /**
- * A condition on the {@link dev.tidemark.core.codec.KeyCodec} key of some columns. It names columns and not an index: a
+ * A condition on the {@link dev.tidemark.core.KeyCodec} key of some columns. It names columns and not an index: a
  * replica uses the primary key or an index that starts with those columns if it has one, and otherwise scans.
  *
  * <p>It has no default method, which would make the initializations of {@link #ALL} and {@link All} wait for each other.

@@ -7,7 +7,7 @@ import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.view.LinearPlan;
+import dev.tidemark.sql.plan.LinearPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package dev.tidemark.dataflow.source;
 
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;

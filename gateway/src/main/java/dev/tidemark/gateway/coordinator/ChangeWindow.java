@@ -1,8 +1,8 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import dev.tidemark.commit.change.ResultBudget;
 import dev.tidemark.commit.change.ResultRows;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.dataflow.DataflowLimits;
-import dev.tidemark.dataflow.ResultOrdering;
+import dev.tidemark.dataflow.sort.ResultOrdering;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;

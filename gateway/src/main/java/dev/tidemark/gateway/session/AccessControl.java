@@ -3,7 +3,7 @@ package dev.tidemark.gateway.session;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.operator.Cursors;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.monitor.SessionActivity;
@@ -116,7 +116,7 @@ final class AccessControl {
             case QUERY, SUBSCRIBE, SESSION -> Role.READ_ONLY;
             case BLIND_WRITE, READ_DEPENDENT_WRITE -> Role.READ_WRITE;
             case DDL ->
-                statement.getAction() instanceof Action.Ddl ddl && ddl.administrative()
+                statement.getAction() instanceof Action.Ddl ddl && ddl.plan().administrative()
                         ? Role.ADMINISTRATOR
                         : Role.READ_WRITE;
         };

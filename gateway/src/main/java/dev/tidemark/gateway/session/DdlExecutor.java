@@ -12,10 +12,10 @@ import dev.tidemark.gateway.transaction.DdlCommitter;
 import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.ddl.DdlPlan;
+import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.StatementPlan;
-import dev.tidemark.sql.statement.Action;
-import dev.tidemark.sql.statement.DdlStep;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,7 +26,7 @@ final class DdlExecutor {
 
     private final SessionResources resources;
     private final UserDirectory users;
-    private final Action.Ddl ddl;
+    private final DdlPlan ddl;
     private final StatementContext context;
     private final Consumer<Catalog> accessCheck;
     private final long digest;
@@ -36,7 +36,7 @@ final class DdlExecutor {
     DdlExecutor(
             SessionResources resources,
             UserDirectory users,
-            Action.Ddl ddl,
+            DdlPlan ddl,
             StatementContext context,
             long digest,
             Consumer<Catalog> accessCheck) {

@@ -52,7 +52,7 @@ final class PreparedStatement {
 
     /** Returns the text for system views. That of an administrative statement may hold a password. */
     String getVisibleText() {
-        return compiled.getAction() instanceof Action.Ddl ddl && ddl.administrative()
+        return compiled.getAction() instanceof Action.Ddl ddl && ddl.plan().administrative()
                 ? compiled.parsed().commandTag()
                 : text;
     }

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.dataflow.operator.Cursors;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.coordinator.LockingClauses;
@@ -21,6 +21,7 @@ import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.copy.CopyReader;
+import dev.tidemark.sql.ddl.DdlPlan;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionCompiler;
@@ -141,7 +142,7 @@ final class StatementExecutor {
                 submitQuery(portal, null, context, position, (result, _) -> results.sendCopyOut(portal, result, zone));
             case Action.Declare declare -> executeDeclare(portal, declare.held(), context, position);
             case Action.Explain explain -> executeExplain(portal, explain, context, maxRowCount, position);
-            case Action.Ddl ddl -> executeDdl(portal, ddl, context, position);
+            case Action.Ddl ddl -> executeDdl(portal, ddl.plan(), context, position);
             case Action.Subscribe subscribe ->
                 results.sendResult(portal, openSubscription(compiled, subscribe, context), maxRowCount, zone);
             case Action.Session session -> throw new IllegalStateException("handled above: " + session);
@@ -304,7 +305,7 @@ final class StatementExecutor {
         }
     }
 
-    private void executeDdl(Portal portal, Action.Ddl ddl, StatementContext context, Position position) {
+    private void executeDdl(Portal portal, DdlPlan ddl, StatementContext context, Position position) {
         DdlExecutor executor = new DdlExecutor(
                 resources,
                 services.users(),

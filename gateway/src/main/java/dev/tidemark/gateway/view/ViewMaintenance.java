@@ -9,7 +9,7 @@ import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.view.ViewFragment;
+import dev.tidemark.sql.catalog.ViewFragment;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;

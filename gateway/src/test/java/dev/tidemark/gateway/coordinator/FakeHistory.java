@@ -1,9 +1,9 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import java.util.ArrayList;
 import java.util.Collections;

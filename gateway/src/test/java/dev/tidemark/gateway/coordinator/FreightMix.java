@@ -5,10 +5,10 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.statement.Action;
-import dev.tidemark.sql.statement.DdlStep;
 import dev.tidemark.sql.statement.Planner;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -93,6 +93,7 @@ final class FreightMix {
     static List<DdlStep> planDdl(String sql, Catalog catalog) {
         return ((Action.Ddl) PLANNER.plan(StatementParser.parse(sql).getFirst(), catalog, List.of())
                         .action())
+                .plan()
                 .steps();
     }
 

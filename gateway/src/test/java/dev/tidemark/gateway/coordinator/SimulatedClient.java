@@ -18,10 +18,10 @@ import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.statement.Action;
-import dev.tidemark.sql.statement.DdlStep;
 import dev.tidemark.sql.statement.Planner;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,7 +71,7 @@ final class SimulatedClient {
                         coordinator.refreshCatalog(new Cancellation()),
                         List.of())
                 .action();
-        for (DdlStep step : ((Action.Ddl) action).steps()) {
+        for (DdlStep step : ((Action.Ddl) action).plan().steps()) {
             CommitReport report = null;
             while (report == null) {
                 Catalog newCatalog = step.apply(coordinator.refreshCatalog(new Cancellation()), StatementContext.EMPTY)

@@ -1,10 +1,10 @@
 package dev.tidemark.server.admin;
 
 import dev.tidemark.commit.cluster.Topology;
-import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.NodeStatus;
+import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package dev.tidemark.server.admin;
 
-import dev.tidemark.server.OperatorException;
-import dev.tidemark.server.Polling;
 import dev.tidemark.server.local.LocalCluster;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.node.NodeStatus.State;
+import dev.tidemark.server.support.OperatorException;
+import dev.tidemark.server.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

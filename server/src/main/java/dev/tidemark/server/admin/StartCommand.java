@@ -1,13 +1,13 @@
 package dev.tidemark.server.admin;
 
 import dev.tidemark.commit.cluster.Topology.Role;
-import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.local.Layout;
 import dev.tidemark.server.local.LocalCluster;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.local.SettingOverride;
 import dev.tidemark.server.node.ProcessLock;
+import dev.tidemark.server.support.OperatorException;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;

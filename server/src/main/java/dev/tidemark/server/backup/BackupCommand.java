@@ -1,10 +1,10 @@
 package dev.tidemark.server.backup;
 
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
-import dev.tidemark.server.AtomicFiles;
-import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.admin.AdminClient;
 import dev.tidemark.server.admin.ClusterTarget;
+import dev.tidemark.server.support.AtomicFiles;
+import dev.tidemark.server.support.OperatorException;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package dev.tidemark.server.backup;
 import com.google.common.hash.Hashing;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.codec.Codec;
-import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.sql.catalog.SystemTables;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;

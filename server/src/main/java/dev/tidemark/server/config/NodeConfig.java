@@ -2,8 +2,8 @@ package dev.tidemark.server.config;
 
 import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.control.ControlOptions;
-import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.security.SecurityDirectory;
+import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.transport.NettyTransport;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.PeerOptions;

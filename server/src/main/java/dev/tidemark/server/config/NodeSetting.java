@@ -1,6 +1,6 @@
 package dev.tidemark.server.config;
 
-import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.support.OperatorException;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -2,7 +2,7 @@ package dev.tidemark.server.local;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.support.OperatorException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

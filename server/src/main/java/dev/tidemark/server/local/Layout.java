@@ -1,7 +1,7 @@
 package dev.tidemark.server.local;
 
 import dev.tidemark.commit.cluster.Topology.Role;
-import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.support.OperatorException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;

@@ -1,12 +1,12 @@
 package dev.tidemark.server.local;
 
 import dev.tidemark.commit.cluster.Topology.Role;
-import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.security.Credentials;
 import dev.tidemark.server.security.SecurityDirectory;
+import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.UnusedPorts;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package dev.tidemark.server.local;
 
-import dev.tidemark.server.FilePermissions;
-import dev.tidemark.server.OperatorException;
-import dev.tidemark.server.Polling;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.ProcessLock;
+import dev.tidemark.server.support.FilePermissions;
+import dev.tidemark.server.support.OperatorException;
+import dev.tidemark.server.support.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

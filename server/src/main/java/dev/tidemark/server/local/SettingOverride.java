@@ -1,7 +1,7 @@
 package dev.tidemark.server.local;
 
-import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.config.NodeSetting;
+import dev.tidemark.server.support.OperatorException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

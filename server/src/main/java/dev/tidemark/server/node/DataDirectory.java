@@ -1,10 +1,10 @@
 package dev.tidemark.server.node;
 
 import com.google.common.hash.Hashing;
-import dev.tidemark.server.AtomicFiles;
-import dev.tidemark.server.FilePermissions;
-import dev.tidemark.server.OperatorException;
 import dev.tidemark.server.config.NodeConfig;
+import dev.tidemark.server.support.AtomicFiles;
+import dev.tidemark.server.support.FilePermissions;
+import dev.tidemark.server.support.OperatorException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

@@ -2,7 +2,7 @@ package dev.tidemark.server.node;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.support.OperatorException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;

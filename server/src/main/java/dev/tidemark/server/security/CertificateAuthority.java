@@ -1,7 +1,7 @@
 package dev.tidemark.server.security;
 
 import com.google.common.net.InetAddresses;
-import dev.tidemark.server.AtomicFiles;
+import dev.tidemark.server.support.AtomicFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;

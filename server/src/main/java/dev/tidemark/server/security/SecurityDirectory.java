@@ -1,8 +1,8 @@
 package dev.tidemark.server.security;
 
 import dev.tidemark.gateway.GatewayOptions;
-import dev.tidemark.server.FilePermissions;
-import dev.tidemark.server.OperatorException;
+import dev.tidemark.server.support.FilePermissions;
+import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.transport.MutualTls;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;

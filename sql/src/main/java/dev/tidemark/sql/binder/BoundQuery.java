@@ -44,10 +44,10 @@ public record BoundQuery(
         if (order.isEmpty()) {
             return this;
         }
-        Projection keys = context.getPlanning().materialize(relation, Relations.getSortKeys(order));
+        Projection keys = context.getPlanning().materialize(relation, AggregateCall.getSortKeys(order));
         Iterator<Column> columns = keys.columns().iterator();
         return new BoundQuery(
-                new Relation.Sort(keys.relation(), Relations.mapOrder(order, _ -> columns.next())),
+                new Relation.Sort(keys.relation(), AggregateCall.mapOrder(order, _ -> columns.next())),
                 names,
                 outputs,
                 List.of(),
@@ -65,7 +65,7 @@ public record BoundQuery(
 
     /** Returns the ids of the columns of enclosing queries that the query reads. */
     BitSet collectOuterIds() {
-        return Relations.collectOuterIds(relation, Relations.concat(outputs, Relations.getSortKeys(order)));
+        return Relations.collectOuterIds(relation, Relations.concat(outputs, AggregateCall.getSortKeys(order)));
     }
 
     /** {@code mapper} must map a column to a column. */
@@ -74,7 +74,7 @@ public record BoundQuery(
                 Relations.mapExpressions(relation, mapper),
                 names,
                 Relations.mapAll(outputs, mapper),
-                Relations.mapOrder(order, mapper),
+                AggregateCall.mapOrder(order, mapper),
                 origins);
     }
 }

@@ -133,7 +133,7 @@ final class CallBinder {
         ResolvedCall resolved =
                 context.getFunctions().resolveAggregate(call.name().name(), arguments);
         List<AggregateCall.Ordering> order = inputBinder.bindOrder(call.order());
-        if (call.distinct() && !arguments.containsAll(Relations.getSortKeys(order))) {
+        if (call.distinct() && !arguments.containsAll(AggregateCall.getSortKeys(order))) {
             throw new SqlException(
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
@@ -148,9 +148,10 @@ final class CallBinder {
                 type,
                 AggregateCall.isOrdered(resolved.function()) ? order : List.of());
         if (filter != null) {
-            aggregate = Relations.mapCall(aggregate, deferred.createErrorDeferral(filter));
+            aggregate = AggregateCall.mapCall(aggregate, deferred.createErrorDeferral(filter));
         }
-        BitSet readIds = ColumnSets.collectIds(Relations.concat(aggregate.getOperands(), Relations.getSortKeys(order)));
+        BitSet readIds =
+                ColumnSets.collectIds(Relations.concat(aggregate.getOperands(), AggregateCall.getSortKeys(order)));
         readIds.or(deferred.collectPendingIds());
         Grouping grouping = binder.getScope().findGrouping(readIds);
         if (grouping == null) {

@@ -319,7 +319,7 @@ final class ConflictBinder {
                 BoundWrite.createRow(proposed.columns()),
                 createOldRow(existing),
                 DeferredErrors.deferErrors(new Expression.Case(List.of(isUpdated), List.of(updatedRow), NO_ROW)),
-                BoundWrite.createRow(Relations.getSortKeys(returningOrder)));
+                BoundWrite.createRow(AggregateCall.getSortKeys(returningOrder)));
         Projection rows =
                 new Projection(target.getDeferred().attachColumns(joined.relation(), fields), proposed.columns());
         Projection changes = expandGroups(

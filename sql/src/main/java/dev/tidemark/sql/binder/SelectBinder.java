@@ -74,8 +74,8 @@ final class SelectBinder {
             applyGrouping(list, having);
         }
         relation = windows.attachWindows(
-                relation, Relations.concat(outputs, Relations.concat(Relations.getSortKeys(order), distinctKeys)));
-        relation = deferred.attachColumns(deferred.attachSetFunctions(relation), Relations.getSortKeys(order));
+                relation, Relations.concat(outputs, Relations.concat(AggregateCall.getSortKeys(order), distinctKeys)));
+        relation = deferred.attachColumns(deferred.attachSetFunctions(relation), AggregateCall.getSortKeys(order));
         if (select.distinct()) {
             applyDistinct();
         } else if (!distinctKeys.isEmpty()) {
@@ -106,7 +106,7 @@ final class SelectBinder {
         grouping.setInput(relation, keys);
         windows.mapOperands(grouping::rewrite);
         outputs = Relations.mapAll(outputs, grouping::rewrite);
-        order = Relations.mapOrder(order, grouping::rewrite);
+        order = AggregateCall.mapOrder(order, grouping::rewrite);
         distinctKeys = Relations.mapAll(distinctKeys, grouping::rewrite);
         Expression groupFilter = grouping.rewrite(having);
         relation = deferred.applyFilter(grouping.buildRelation(), groupFilter);
@@ -115,7 +115,7 @@ final class SelectBinder {
     private void applyDistinct() {
         List<Expression> keys = Relations.mapAll(outputs, context::resolveUnknown);
         Projection projection = context.getPlanning().materialize(deferred.attachColumns(relation, keys), keys);
-        order = Relations.mapOrder(order, key -> {
+        order = AggregateCall.mapOrder(order, key -> {
             if (!keys.contains(key)) {
                 throw new SqlException(
                         SqlState.INVALID_COLUMN_REFERENCE,
@@ -128,7 +128,7 @@ final class SelectBinder {
     }
 
     private void applyDistinctOn() {
-        List<Expression> sortKeys = Relations.getSortKeys(order);
+        List<Expression> sortKeys = AggregateCall.getSortKeys(order);
         List<Expression> leadingKeys =
                 sortKeys.stream().takeWhile(distinctKeys::contains).toList();
         if (leadingKeys.size() < sortKeys.size() && !leadingKeys.containsAll(distinctKeys)) {
@@ -147,7 +147,7 @@ final class SelectBinder {
         relation = Relations.keepFirstRow(
                 groups.relation(),
                 groups.columns(),
-                Repeatability.breakTies(Relations.appendOrder(order, input.order()), selected));
-        order = Relations.appendOrder(order, Relations.createOrder(distinctKeys));
+                Repeatability.breakTies(AggregateCall.appendOrder(order, input.order()), selected));
+        order = AggregateCall.appendOrder(order, Relations.createOrder(distinctKeys));
     }
 }

@@ -58,7 +58,7 @@ final class Windows {
         List<Expression> listOperands() {
             return Relations.concat(
                     function.getOperands(),
-                    Relations.concat(window.partitionKeys(), Relations.getSortKeys(window.order())));
+                    Relations.concat(window.partitionKeys(), AggregateCall.getSortKeys(window.order())));
         }
     }
 
@@ -166,9 +166,10 @@ final class Windows {
             Call call = entry.getKey();
             Window window = new Window(
                     Relations.mapAll(call.window().partitionKeys(), mapper),
-                    Relations.mapOrder(call.window().order(), mapper));
+                    AggregateCall.mapOrder(call.window().order(), mapper));
             return Map.entry(
-                    new Call(window, Relations.mapCall(call.function(), mapper), call.isAggregate()), entry.getValue());
+                    new Call(window, AggregateCall.mapCall(call.function(), mapper), call.isAggregate()),
+                    entry.getValue());
         });
     }
 
@@ -236,7 +237,7 @@ final class Windows {
         aggregates.add(new AggregateCall(
                         "array_agg",
                         List.of(WindowFunctions.createElement(
-                                passedColumns, Relations.getSortKeys(window.order()), functionArguments)),
+                                passedColumns, AggregateCall.getSortKeys(window.order()), functionArguments)),
                         false,
                         null,
                         partition.type(),

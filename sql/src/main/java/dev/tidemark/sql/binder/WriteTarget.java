@@ -15,6 +15,7 @@ import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.RowOrders;
+import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.DataStatement;
@@ -244,7 +245,7 @@ final class WriteTarget {
                 Relations.concat(
                         write.outputs().subList(0, StatementPlan.Write.RETURNING_ROW),
                         List.of(BoundWrite.createRow(
-                                Relations.concat(values, Relations.getSortKeys(ordered.order()))))),
+                                Relations.concat(values, AggregateCall.getSortKeys(ordered.order()))))),
                 Binder.describeColumns(list.names(), values, list.origins()),
                 order);
     }

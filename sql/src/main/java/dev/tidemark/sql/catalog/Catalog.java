@@ -2,7 +2,6 @@ package dev.tidemark.sql.catalog;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.sql.view.ViewFragment;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

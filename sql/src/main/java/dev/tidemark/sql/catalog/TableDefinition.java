@@ -1,9 +1,9 @@
 package dev.tidemark.sql.catalog;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
 import java.util.Comparator;

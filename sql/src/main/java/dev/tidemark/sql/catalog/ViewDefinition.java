@@ -1,7 +1,6 @@
 package dev.tidemark.sql.catalog;
 
 import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.view.ViewFragment;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

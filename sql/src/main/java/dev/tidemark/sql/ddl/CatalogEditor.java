@@ -12,7 +12,6 @@ import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.StatementPlan;
-import dev.tidemark.sql.statement.DdlStep;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.value.Texts;

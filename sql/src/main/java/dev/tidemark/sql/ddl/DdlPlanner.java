@@ -14,8 +14,6 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.StatementPlan;
-import dev.tidemark.sql.statement.Action;
-import dev.tidemark.sql.statement.DdlStep;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.QualifiedName;
@@ -38,9 +36,9 @@ public final class DdlPlanner {
         this.passwordEncoder = passwordEncoder;
     }
 
-    public Action.Ddl planDefinition(Definition definition) {
-        Action.Ddl ddl = planSteps(definition);
-        return new Action.Ddl(
+    public DdlPlan planDefinition(Definition definition) {
+        DdlPlan ddl = planSteps(definition);
+        return new DdlPlan(
                 ddl.steps().stream().map(DdlPlanner::completeStep).toList(),
                 ddl.undo(),
                 ddl.settings(),
@@ -61,7 +59,7 @@ public final class DdlPlanner {
         };
     }
 
-    private Action.Ddl planSteps(Definition definition) {
+    private DdlPlan planSteps(Definition definition) {
         return switch (definition) {
             case Definition.CreateTable create -> planStep((editor, context) -> createTable(editor, context, create));
             case Definition.CreateView create ->
@@ -69,7 +67,7 @@ public final class DdlPlanner {
             case Definition.Drop drop ->
                 planStep((editor, context) -> new ObjectDropper(editor, new Binder(context)).dropObjects(drop));
             case Definition.CreateTableAs create ->
-                new Action.Ddl(
+                new DdlPlan(
                         List.of(
                                 (catalog, _) -> createTableAs(catalog, create, false),
                                 (catalog, _) -> createTableAs(catalog, create, true)),
@@ -81,10 +79,10 @@ public final class DdlPlanner {
             case Definition.CreateIndex create -> planCreateIndex(create);
             case Definition.AlterTable alter -> planAlterTable(alter);
             case Definition.TruncateAndRestart truncate ->
-                new Action.Ddl(
+                new DdlPlan(
                         List.of((catalog, _) -> truncateAndRestart(catalog, truncate.tables())), null, Map.of(), false);
             case Definition.Administration statement ->
-                new Action.Ddl(
+                new DdlPlan(
                         List.of(createStep(
                                 (editor, _) -> new UserEditor(editor).applyStatement(statement, passwordEncoder))),
                         null,
@@ -95,8 +93,8 @@ public final class DdlPlanner {
         };
     }
 
-    private Action.Ddl planStep(BiConsumer<CatalogEditor, BindContext> change) {
-        return new Action.Ddl(List.of(createStep(change)), null, Map.of(), false);
+    private DdlPlan planStep(BiConsumer<CatalogEditor, BindContext> change) {
+        return new DdlPlan(List.of(createStep(change)), null, Map.of(), false);
     }
 
     private DdlStep createStep(BiConsumer<CatalogEditor, BindContext> change) {
@@ -172,8 +170,8 @@ public final class DdlPlanner {
         return editor.buildResult(writes);
     }
 
-    private Action.Ddl planCreateIndex(Definition.CreateIndex create) {
-        Action.Ddl onTable =
+    private DdlPlan planCreateIndex(Definition.CreateIndex create) {
+        DdlPlan onTable =
                 planTableChange(create.table(), false, create.unique(), (table, _) -> table.createIndex(create));
         if (create.unique()) {
             return onTable;
@@ -183,11 +181,11 @@ public final class DdlPlanner {
                         ? createStep((editor, _) -> ViewEditor.createIndex(editor, view, create))
                                 .apply(catalog, context)
                         : onTable.steps().getFirst().apply(catalog, context);
-        return new Action.Ddl(List.of(step), null, Map.of(), false);
+        return new DdlPlan(List.of(step), null, Map.of(), false);
     }
 
-    private Action.Ddl planAlterTable(Definition.AlterTable alter) {
-        Action.Ddl onTable = planTableChange(
+    private DdlPlan planAlterTable(Definition.AlterTable alter) {
+        DdlPlan onTable = planTableChange(
                 alter.name(),
                 alter.ifExists(),
                 alter.alterations().stream().anyMatch(DdlPlanner::addsKey),
@@ -206,7 +204,7 @@ public final class DdlPlanner {
             }
             return onTable.steps().getFirst().apply(catalog, context);
         });
-        return new Action.Ddl(steps, onTable.undo(), Map.of(), false);
+        return new DdlPlan(steps, onTable.undo(), Map.of(), false);
     }
 
     private static boolean addsKey(Definition.Alteration alteration) {
@@ -215,19 +213,19 @@ public final class DdlPlanner {
                         && add.constraints().stream().anyMatch(DdlPlanner::addsKey));
     }
 
-    private Action.Ddl planTableChange(
+    private DdlPlan planTableChange(
             QualifiedName name, boolean ifExists, boolean addsKey, BiConsumer<TableEditor, StatementContext> change) {
         DdlStep lastStep = (catalog, context) ->
                 changeTable(catalog, name, ifExists, table -> change.accept(table, context), true);
         if (!addsKey) {
-            return new Action.Ddl(List.of(lastStep), null, Map.of(), false);
+            return new DdlPlan(List.of(lastStep), null, Map.of(), false);
         }
         DdlStep undo = createStep((editor, context) -> {
             if (RelationNames.findTable(context.getCatalog(), name) instanceof TableDefinition table) {
                 PendingTables.removeUnusedKeyTables(editor, table.id());
             }
         });
-        return new Action.Ddl(
+        return new DdlPlan(
                 List.of(
                         (catalog, context) ->
                                 changeTable(catalog, name, ifExists, table -> change.accept(table, context), false),

@@ -5,7 +5,6 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
-import dev.tidemark.sql.statement.DdlStep;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;

@@ -1,9 +1,9 @@
 package dev.tidemark.sql.expression;
 
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
-import dev.tidemark.core.codec.KeyCodec;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;

@@ -18,6 +18,9 @@ public final class Expressions {
     public static final Expression TRUE = new Expression.Constant(true, SqlType.BOOLEAN);
     public static final Expression FALSE = new Expression.Constant(false, SqlType.BOOLEAN);
 
+    public static final String STARTS_WITH = "starts_with(text,text)";
+    private static final Set<String> PREFIX_TESTS = Set.of(STARTS_WITH, "^@(text,text)");
+
     private Expressions() {}
 
     public static List<Expression> getChildren(Expression expression) {
@@ -214,5 +217,10 @@ public final class Expressions {
     /** Evaluates constant subtrees. One that fails becomes a {@link Expression.Raise}, which fails only if a row reaches it. */
     public static Expression foldConstants(Expression expression) {
         return rewrite(expression, ConstantFolder::foldNode);
+    }
+
+    /** Returns whether {@code expression} tests that its first argument starts with its second. Such a call never fails. */
+    public static boolean isPrefixTest(Expression expression) {
+        return expression instanceof Expression.Call call && PREFIX_TESTS.contains(call.function());
     }
 }

@@ -1,6 +1,6 @@
 package dev.tidemark.sql.logical;
 
-import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Comparison;
@@ -13,21 +13,12 @@ import java.util.List;
 public final class EqualValues {
     private EqualValues() {}
 
-    /** Returns whether {@code type} has such values. */
-    public static boolean canDiffer(SqlType type) {
-        return switch (type.kind()) {
-            case NUMERIC, BPCHAR -> type.precision() < 0;
-            case FLOAT4, FLOAT8, INTERVAL, JSONB, RECORD -> true;
-            default -> false;
-        };
-    }
-
     /** Returns {@code columns}, followed by expressions with which they are equal only for identical rows. */
     static List<Expression> appendRepresentations(List<Column> columns) {
         return Relations.concat(
                 columns,
                 columns.stream()
-                        .filter(column -> canDiffer(column.type()))
+                        .filter(column -> Values.canDiffer(column.type()))
                         .map(Intrinsics::createRepresentation)
                         .toList());
     }
@@ -35,7 +26,7 @@ public final class EqualValues {
     /** Returns whether {@code expression} may differ for equal values of the columns {@code ids}, so that a group key cannot stand for its rows. */
     public static boolean canDistinguish(Expression expression, BitSet ids) {
         if (expression instanceof Column column) {
-            return ids.get(column.index()) && canDiffer(column.type());
+            return ids.get(column.index()) && Values.canDiffer(column.type());
         }
         boolean comparesOperands = expression instanceof Comparison
                 || expression instanceof Expression.AnyComparison

@@ -135,7 +135,7 @@ public final class PlanImporter {
         List<Column> columns = context.createColumns(
                 aggregate.aggregates().stream().map(AggregateCall::type).toList());
         List<AggregateCall> calls = aggregate.aggregates().stream()
-                .map(call -> Relations.mapCall(call, importer))
+                .map(call -> AggregateCall.mapCall(call, importer))
                 .toList();
         return new Projection(
                 new Relation.Aggregate(keys.relation(), Relations.removeDuplicates(keys.columns()), columns, calls),

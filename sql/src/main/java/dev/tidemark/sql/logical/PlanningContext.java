@@ -7,12 +7,10 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.plan.AccessPath;
-import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.view.ViewFragment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -35,16 +33,12 @@ public final class PlanningContext {
     /** The catalog that defines the view fragments among the scans. */
     private Catalog viewCatalog = Catalog.INITIAL;
 
-    void setViewCatalog(Catalog catalog) {
-        viewCatalog = catalog;
+    public Catalog getViewCatalog() {
+        return viewCatalog;
     }
 
-    /** Returns the plan that reads {@code table}, which is a stored table or a fragment of a materialized view. */
-    public Plan createScanPlan(TableDefinition table, AccessPath access, @Nullable Expression filter) {
-        if (table.kind() != TableKind.VIEW_FRAGMENT) {
-            return new Plan.Scan(table.id(), access, filter, table.getColumnTypes());
-        }
-        return runNested(() -> viewCatalog.getFragment(table.id()).createScan(access, filter, viewCatalog));
+    void setViewCatalog(Catalog catalog) {
+        viewCatalog = catalog;
     }
 
     /** Returns columns in which no two rows of {@code scan} are equal, or null if it is a view fragment that may repeat rows. */

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.PlanValidator;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -82,7 +83,7 @@ public final class RelationValidator {
                 checkInputColumns(aggregate.keys(), inputs);
             }
             case Relation.TopK topK -> checkInputColumns(topK.groupColumns(), inputs);
-            case Relation.Sort sort -> checkInputColumns(Relations.getSortKeys(sort.order()), inputs);
+            case Relation.Sort sort -> checkInputColumns(AggregateCall.getSortKeys(sort.order()), inputs);
             case Relation.Union union -> {
                 for (int index = 0; index < outputsByInput.size(); index++) {
                     checkLayout(defined, union.inputColumns().get(index));

@@ -8,11 +8,9 @@ import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan.JoinKind;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -210,16 +208,17 @@ public final class Relations {
                         mapColumns(aggregate.keys(), mapper),
                         mapColumns(aggregate.columns(), mapper),
                         aggregate.calls().stream()
-                                .map(call -> mapCall(call, mapper))
+                                .map(call -> AggregateCall.mapCall(call, mapper))
                                 .toList());
             case Relation.TopK topK ->
                 new Relation.TopK(
                         inputs.apply(topK.input()),
                         mapColumns(topK.groupColumns(), mapper),
-                        mapOrder(topK.order(), mapper),
+                        AggregateCall.mapOrder(topK.order(), mapper),
                         mapOptional(topK.limit(), mapper),
                         mapOptional(topK.offset(), mapper));
-            case Relation.Sort sort -> new Relation.Sort(inputs.apply(sort.input()), mapOrder(sort.order(), mapper));
+            case Relation.Sort sort ->
+                new Relation.Sort(inputs.apply(sort.input()), AggregateCall.mapOrder(sort.order(), mapper));
             case Relation.Union union ->
                 new Relation.Union(
                         union.inputs().stream().map(inputs).toList(),
@@ -233,44 +232,11 @@ public final class Relations {
         };
     }
 
-    public static AggregateCall mapCall(AggregateCall call, UnaryOperator<Expression> mapper) {
-        return new AggregateCall(
-                call.function(),
-                mapAll(call.arguments(), mapper),
-                call.distinct(),
-                mapOptional(call.filter(), mapper),
-                call.type(),
-                mapOrder(call.order(), mapper));
-    }
-
-    public static List<AggregateCall.Ordering> mapOrder(
-            List<AggregateCall.Ordering> order, UnaryOperator<Expression> mapper) {
-        return order.stream()
-                .map(ordering -> new AggregateCall.Ordering(
-                        mapper.apply(ordering.key()), ordering.descending(), ordering.nullsFirst()))
-                .toList();
-    }
-
     /** Returns the ascending order by {@code keys}. */
     public static List<AggregateCall.Ordering> createOrder(List<? extends Expression> keys) {
         return keys.stream()
                 .map(key -> new AggregateCall.Ordering(key, false, false))
                 .toList();
-    }
-
-    /** Returns {@code order}, followed by the elements of {@code tieBreakers} whose keys it lacks. */
-    public static List<AggregateCall.Ordering> appendOrder(
-            List<AggregateCall.Ordering> order, List<AggregateCall.Ordering> tieBreakers) {
-        Set<Expression> keys = new HashSet<>(getSortKeys(order));
-        return concat(
-                order,
-                tieBreakers.stream()
-                        .filter(ordering -> keys.add(ordering.key()))
-                        .toList());
-    }
-
-    public static List<Expression> getSortKeys(List<AggregateCall.Ordering> order) {
-        return order.stream().map(AggregateCall.Ordering::key).toList();
     }
 
     public static List<Expression> mapAll(List<? extends Expression> expressions, UnaryOperator<Expression> mapper) {

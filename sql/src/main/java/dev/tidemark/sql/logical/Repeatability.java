@@ -15,7 +15,7 @@ public final class Repeatability {
     /** Appends {@code columns} to {@code order}, so that a LIMIT keeps the same rows whichever columns its reader uses. */
     public static List<AggregateCall.Ordering> breakTies(
             List<AggregateCall.Ordering> order, List<? extends Expression> columns) {
-        return Relations.appendOrder(order, Relations.createOrder(columns));
+        return AggregateCall.appendOrder(order, Relations.createOrder(columns));
     }
 
     /** Returns {@code relation} in a form that its copies agree with, unless it takes values from a sequence. */

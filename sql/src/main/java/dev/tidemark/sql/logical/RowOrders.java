@@ -122,7 +122,7 @@ public final class RowOrders {
         return new Relation.Extend(
                 rows.relation(),
                 List.of(identity),
-                List.of(new Expression.Tuple(Relations.getSortKeys(rows.order()), SqlType.RECORD)));
+                List.of(new Expression.Tuple(AggregateCall.getSortKeys(rows.order()), SqlType.RECORD)));
     }
 
     private Ordered derive(Relation relation, boolean isTotal) {
@@ -143,7 +143,7 @@ public final class RowOrders {
                 Ordered input = isTotal ? deriveTotalOrder(sort.input()) : orderBy(sort.input(), List.of());
                 yield new Ordered(
                         new Relation.Sort(input.relation(), sort.order()),
-                        Relations.appendOrder(sort.order(), input.order()));
+                        AggregateCall.appendOrder(sort.order(), input.order()));
             }
             case Relation.FlatMap flatMap -> deriveFromFlatMap(flatMap);
             case Relation.Join join -> deriveFromJoin(join, isTotal);

@@ -8,7 +8,7 @@ import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AccessPath;
-import dev.tidemark.sql.view.LinearPlan;
+import dev.tidemark.sql.plan.LinearPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

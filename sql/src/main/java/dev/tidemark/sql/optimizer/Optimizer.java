@@ -1,6 +1,7 @@
 package dev.tidemark.sql.optimizer;
 
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
@@ -13,6 +14,7 @@ import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.RelationValidator;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.Repeatability;
+import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.PlanValidator;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Optimizes the relations of one statement. */
 public final class Optimizer {
@@ -98,5 +101,19 @@ public final class Optimizer {
                     Relations.mapAll(predicates, predicate -> context.substitute(predicate, sources))));
         }
         return new Relation.Union(inputs, union.inputColumns(), union.columns());
+    }
+
+    /** Returns the read of the output rows of {@code fragment} that satisfy {@code filter}, with its key conjuncts pushed into the definition. */
+    public static Plan.ViewScan createViewScan(
+            ViewFragment fragment, AccessPath access, @Nullable Expression filter, Catalog catalog) {
+        Plan selected =
+                new Plan.Filter(fragment.rows(), Expressions.combineConjuncts(fragment.selectKeyConjuncts(filter)));
+        return new Plan.ViewScan(
+                fragment.table().id(),
+                access,
+                filter,
+                replan(selected, catalog),
+                fragment.getGroupWidth(),
+                fragment.table().getColumnTypes());
     }
 }

@@ -2,6 +2,9 @@ package dev.tidemark.sql.optimizer;
 
 import com.google.common.base.Verify;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
@@ -11,6 +14,7 @@ import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.RowOrders;
+import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.SortKey;
@@ -121,7 +125,7 @@ final class PlanEmitter {
         Emitted layout = Emitted.of(UNIT, scan.columns());
         List<Plan> reads = new AccessPathSelector(scan, orderColumnIds)
                 .selectReads(predicates).stream()
-                        .map(read -> context.createScanPlan(
+                        .map(read -> createScanPlan(
                                 scan.table(), read.path(), resolveConjunction(layout, read.predicates())))
                         .toList();
         return new Emitted(reads.size() == 1 ? reads.getFirst() : new Plan.Union(reads), layout.bindings());
@@ -229,7 +233,7 @@ final class PlanEmitter {
         }
         Emitted input = emitRelation(pruned.input(), Relations.collectOwnIds(pruned));
         List<AggregateCall> calls = pruned.calls().stream()
-                .map(call -> Relations.mapCall(call, expression -> resolveColumns(input, expression)))
+                .map(call -> AggregateCall.mapCall(call, expression -> resolveColumns(input, expression)))
                 .toList();
         return Emitted.of(
                 new Plan.Aggregate(input.plan(), resolveAll(input, pruned.keys()), calls),
@@ -237,7 +241,7 @@ final class PlanEmitter {
     }
 
     private Emitted emitTopK(Relation.TopK topK, BitSet neededIds) {
-        List<Expression> sortKeys = Relations.getSortKeys(topK.order());
+        List<Expression> sortKeys = AggregateCall.getSortKeys(topK.order());
         if (topK.groupColumns().isEmpty() && topK.limit() != null && !sortKeys.isEmpty()) {
             orderColumnIds.or(Expressions.collectColumns(sortKeys.getFirst()));
         }
@@ -325,5 +329,15 @@ final class PlanEmitter {
 
     private static List<SqlType> getTypes(List<? extends Expression> expressions) {
         return expressions.stream().map(Expression::type).toList();
+    }
+
+    /** Returns the plan that reads {@code table}, which is a stored table or a fragment of a materialized view. */
+    private Plan createScanPlan(TableDefinition table, AccessPath access, @Nullable Expression filter) {
+        if (table.kind() != TableKind.VIEW_FRAGMENT) {
+            return new Plan.Scan(table.id(), access, filter, table.getColumnTypes());
+        }
+        Catalog catalog = context.getViewCatalog();
+        return context.runNested(
+                () -> Optimizer.createViewScan(catalog.getFragment(table.id()), access, filter, catalog));
     }
 }

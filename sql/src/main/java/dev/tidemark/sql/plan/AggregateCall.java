@@ -2,9 +2,12 @@ package dev.tidemark.sql.plan;
 
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.logical.Relations;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +50,7 @@ public record AggregateCall(
     /** Breaks ties by {@code inputOrder}, so that all calls over the same rows see them in the same order. */
     public AggregateCall withInputOrder(List<Ordering> inputOrder) {
         return followsInputOrder()
-                ? new AggregateCall(function, arguments, false, filter, type, Relations.appendOrder(order, inputOrder))
+                ? new AggregateCall(function, arguments, false, filter, type, appendOrder(order, inputOrder))
                 : this;
     }
 
@@ -63,4 +66,32 @@ public record AggregateCall(
 
     /** One key of an ordering of the input rows. */
     public record Ordering(Expression key, boolean descending, boolean nullsFirst) {}
+
+    public static AggregateCall mapCall(AggregateCall call, UnaryOperator<Expression> mapper) {
+        return new AggregateCall(
+                call.function(),
+                call.arguments().stream().map(mapper).toList(),
+                call.distinct(),
+                call.filter() == null ? null : mapper.apply(call.filter()),
+                call.type(),
+                mapOrder(call.order(), mapper));
+    }
+
+    public static List<Ordering> mapOrder(List<Ordering> order, UnaryOperator<Expression> mapper) {
+        return order.stream()
+                .map(ordering ->
+                        new Ordering(mapper.apply(ordering.key()), ordering.descending(), ordering.nullsFirst()))
+                .toList();
+    }
+
+    /** Returns {@code order}, followed by the elements of {@code tieBreakers} whose keys it lacks. */
+    public static List<Ordering> appendOrder(List<Ordering> order, List<Ordering> tieBreakers) {
+        Set<Expression> keys = new HashSet<>(getSortKeys(order));
+        return Stream.concat(order.stream(), tieBreakers.stream().filter(ordering -> keys.add(ordering.key())))
+                .toList();
+    }
+
+    public static List<Expression> getSortKeys(List<Ordering> order) {
+        return order.stream().map(Ordering::key).toList();
+    }
 }

@@ -4,7 +4,6 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
-import dev.tidemark.sql.logical.Relations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -159,7 +158,7 @@ public final class Plans {
                         inputs.apply(aggregate.input()),
                         lists.apply(aggregate.keys()),
                         aggregate.aggregates().stream()
-                                .map(call -> Relations.mapCall(call, expressions))
+                                .map(call -> AggregateCall.mapCall(call, expressions))
                                 .toList());
             case Plan.TopK topK ->
                 new Plan.TopK(

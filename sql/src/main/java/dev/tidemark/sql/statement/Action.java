@@ -3,13 +3,12 @@ package dev.tidemark.sql.statement;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.copy.CopyOptions;
+import dev.tidemark.sql.ddl.DdlPlan;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.SessionCommand;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a session does to execute a statement. Expressions outside a plan read no columns. */
@@ -59,16 +58,7 @@ public sealed interface Action {
             @Nullable Expression upTo)
             implements Action {}
 
-    /**
-     * Changes the catalog. Each step is applied to the latest catalog and committed, and applied again if the catalog changed meanwhile.
-     *
-     * @param undo the step to commit if a step other than the first fails
-     * @param settings the setting defaults that the statement stores or, if empty, removes, which the session must validate first
-     * @param administrative whether only an administrator may run it
-     */
-    record Ddl(
-            List<DdlStep> steps, @Nullable DdlStep undo, Map<String, Optional<String>> settings, boolean administrative)
-            implements Action {}
+    record Ddl(DdlPlan plan) implements Action {}
 
     /** Opens a cursor over the rows of {@code plan}. It is {@code held} if it stays open after its transaction commits. */
     record Declare(String name, boolean held, StatementPlan.Query plan, List<ResultColumn> columns) implements Action {}

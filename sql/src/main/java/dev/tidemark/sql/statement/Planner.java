@@ -41,7 +41,8 @@ public final class Planner {
         return switch (statement.node()) {
             case DataStatement data -> new DataStatementPlanner(context).planStatement(data);
             case Definition definition ->
-                new PlannedStatement(ddlPlanner.planDefinition(definition), context.getParameterTypes(), null);
+                new PlannedStatement(
+                        new Action.Ddl(ddlPlanner.planDefinition(definition)), context.getParameterTypes(), null);
             case SessionCommand command ->
                 new PlannedStatement(new Action.Session(command), context.getParameterTypes(), null);
         };

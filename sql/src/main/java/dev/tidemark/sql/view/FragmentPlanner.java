@@ -3,17 +3,21 @@ package dev.tidemark.sql.view;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
+import dev.tidemark.core.Values;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
-import dev.tidemark.sql.logical.EqualValues;
 import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.AggregateLayout;
+import dev.tidemark.sql.plan.ExtremeLookups;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
@@ -151,7 +155,7 @@ final class FragmentPlanner {
         } else if (key.type().equals(SqlType.of(TypeKind.BPCHAR))) {
             // A cast to text would drop the trailing spaces.
             columns.add(Intrinsics.createRepresentation(key));
-        } else if (key.type().kind() != TypeKind.RECORD && EqualValues.canDiffer(key.type())) {
+        } else if (key.type().kind() != TypeKind.RECORD && Values.canDiffer(key.type())) {
             Expression text = Functions.BUILT_IN.castExpression(key, SqlType.TEXT, CastContext.EXPLICIT);
             columns.add(Expressions.bindContext(text, StatementContext.EMPTY));
         }

@@ -2,6 +2,7 @@ package dev.tidemark.sql.view;
 
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 

@@ -12,7 +12,6 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.statement.Action;
-import dev.tidemark.sql.statement.DdlStep;
 import dev.tidemark.sql.statement.PlannerFixture;
 import dev.tidemark.sql.syntax.QualifiedName;
 import java.util.List;
@@ -43,7 +42,7 @@ class DdlPlannerTest {
     void undoRemovesOnlyThePendingTable() {
         Catalog original = fixture.getCatalog();
         for (String text : List.of("ALTER TABLE stops ADD UNIQUE (position)", "CREATE TABLE copied AS TABLE stops")) {
-            Action.Ddl ddl = (Action.Ddl) fixture.planStatement(text).action();
+            DdlPlan ddl = ((Action.Ddl) fixture.planStatement(text).action()).plan();
             Catalog pending = ddl.steps()
                     .getFirst()
                     .apply(original, StatementContext.EMPTY)
@@ -106,6 +105,7 @@ class DdlPlannerTest {
                 .isEqualTo("55000 cannot remove the last administrator");
         assertThat(((Action.Ddl) fixture.planStatement("ALTER SYSTEM SET timezone = 'UTC'")
                                 .action())
+                        .plan()
                         .administrative())
                 .isTrue();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.syntax.ParsedStatement;
@@ -36,8 +37,10 @@ public final class PlannerFixture {
     public PlannerFixture applyDdl(String text) {
         results.clear();
         for (ParsedStatement statement : StatementParser.parse(text)) {
-            for (DdlStep step :
-                    ((Action.Ddl) planner.plan(statement, catalog, List.of()).action()).steps()) {
+            for (DdlStep step : ((Action.Ddl)
+                            planner.plan(statement, catalog, List.of()).action())
+                    .plan()
+                    .steps()) {
                 results.add(step.apply(catalog, StatementContext.EMPTY));
                 if (results.getLast().catalog() == null) {
                     break;

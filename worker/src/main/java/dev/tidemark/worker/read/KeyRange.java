@@ -1,7 +1,7 @@
 package dev.tidemark.worker.read;
 
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.core.KeyCodec;
 
 /** The keys from {@code lower}, inclusive, to {@code upper}, exclusive. */
 record KeyRange(Bytes lower, Bytes upper) {

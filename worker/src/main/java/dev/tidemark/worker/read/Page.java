@@ -11,7 +11,7 @@ import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.TopRowBuffer;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.logical.ColumnSets;
-import dev.tidemark.sql.view.LinearPlan;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
 import java.util.BitSet;

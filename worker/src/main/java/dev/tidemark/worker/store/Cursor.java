@@ -1,7 +1,7 @@
 package dev.tidemark.worker.store;
 
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.tidemark.worker.store;
 
-import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,7 +1,7 @@
 package dev.tidemark.worker.store;
 
 import com.google.common.base.Verify;
-import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.ByteReader;
 
 /** Returns the sum of delta runs as entries with one timestamp, and omits the keys whose deltas cancel. */
 final class DeltaCursor extends Cursor {

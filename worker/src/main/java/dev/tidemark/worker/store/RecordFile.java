@@ -1,10 +1,10 @@
 package dev.tidemark.worker.store;
 
 import com.google.common.base.Verify;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Checksums;
 import dev.tidemark.core.FileSync;
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.core.codec.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package dev.tidemark.worker.store;
 
-import dev.tidemark.core.codec.ByteReader;
+import dev.tidemark.core.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package dev.tidemark.worker.store;
 
-import dev.tidemark.core.codec.ByteWriter;
+import dev.tidemark.core.ByteWriter;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

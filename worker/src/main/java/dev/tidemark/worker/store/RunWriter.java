@@ -1,8 +1,8 @@
 package dev.tidemark.worker.store;
 
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Checksums;
-import dev.tidemark.core.codec.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -1,12 +1,12 @@
 package dev.tidemark.worker.table;
 
 import com.google.common.primitives.Ints;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
-import dev.tidemark.core.codec.KeyCodec;
-import dev.tidemark.core.codec.ValueCodec;
+import dev.tidemark.core.ValueCodec;
 import dev.tidemark.worker.store.DiffList;
 import java.util.Arrays;
 import java.util.Iterator;

@@ -1,9 +1,9 @@
 package dev.tidemark.worker.table;
 
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Jsonb;
-import dev.tidemark.core.codec.ByteWriter;
-import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.core.KeyCodec;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.tidemark.worker.table;
 
 import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaBuffer;

@@ -2,10 +2,10 @@ package dev.tidemark.worker.table;
 
 import com.google.common.primitives.Ints;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.ByteReader;
-import dev.tidemark.core.codec.ByteWriter;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaBuffer;

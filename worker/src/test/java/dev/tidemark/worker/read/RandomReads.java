@@ -6,9 +6,9 @@ import static dev.tidemark.worker.TestSchema.ID;
 import static dev.tidemark.worker.TestSchema.LABEL;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
-import dev.tidemark.core.codec.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.ComparisonOperator;

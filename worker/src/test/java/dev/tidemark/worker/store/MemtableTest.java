@@ -3,7 +3,7 @@ package dev.tidemark.worker.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.codec.KeyCodec;
+import dev.tidemark.core.KeyCodec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;

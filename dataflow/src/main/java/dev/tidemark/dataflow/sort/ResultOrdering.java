@@ -1,8 +1,8 @@
-package dev.tidemark.dataflow;
+package dev.tidemark.dataflow.sort;
 
 import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.operator.Cursors;
-import dev.tidemark.dataflow.sort.ExternalSort;
+import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.tidemark.server;
+package dev.tidemark.server.support;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,7 @@
-package dev.tidemark.core.codec;
+package dev.tidemark.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.Bytes;
-import dev.tidemark.core.Interval;
-import dev.tidemark.core.Row;
-import dev.tidemark.core.Values;
 import java.math.BigDecimal;
 import java.util.List;
 import net.jqwik.api.Arbitraries;

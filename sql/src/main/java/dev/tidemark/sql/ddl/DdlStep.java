@@ -1,4 +1,4 @@
-package dev.tidemark.sql.statement;
+package dev.tidemark.sql.ddl;
 
 import dev.tidemark.core.SqlError;
 import dev.tidemark.sql.catalog.Catalog;

@@ -1,10 +1,8 @@
-package dev.tidemark.sql.view;
+package dev.tidemark.sql.plan;
 
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.function.TextPrefixes;
-import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +89,7 @@ public record LinearPlan(Plan source, List<Expression> conjuncts, List<Expressio
                 expression,
                 node -> node instanceof Expression.Raise
                         || (Expressions.stripRelabeling(node) instanceof Expression.Call call
-                                && !TextPrefixes.isPrefixTest(call)
+                                && !Expressions.isPrefixTest(call)
                                 && !Expressions.collectColumns(node).isEmpty()));
     }
 }

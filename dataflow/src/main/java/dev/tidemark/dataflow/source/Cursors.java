@@ -1,4 +1,4 @@
-package dev.tidemark.dataflow.operator;
+package dev.tidemark.dataflow.source;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -8,8 +8,6 @@ import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
-import dev.tidemark.dataflow.source.UpdateBatch;
-import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,7 +59,7 @@ public final class Cursors {
     }
 
     /** Returns the updates of {@code cursor}, which the caller still has to close. */
-    static PeekingIterator<Update> iterateUpdates(UpdateCursor cursor) {
+    public static PeekingIterator<Update> iterateUpdates(UpdateCursor cursor) {
         return Iterators.peekingIterator(Iterators.concat(new AbstractIterator<Iterator<Update>>() {
             @Override
             protected @Nullable Iterator<Update> computeNext() {
@@ -108,7 +106,7 @@ public final class Cursors {
     }
 
     /** Concatenates the cursors that {@code opener} returns for {@code sources}, and keeps a bounded number open ahead. */
-    static <T> UpdateCursor openAll(Iterable<T> sources, Function<T, UpdateCursor> opener) {
+    public static <T> UpdateCursor openAll(Iterable<T> sources, Function<T, UpdateCursor> opener) {
         Iterator<T> unopened = sources.iterator();
         Deque<UpdateCursor> opened = new ArrayDeque<>();
         return flatten(
@@ -144,7 +142,7 @@ public final class Cursors {
     }
 
     /** Drains and closes {@code cursor}, or returns null as soon as it outgrows {@code maxCount} updates of ordinary size. */
-    static @Nullable List<Update> tryCollect(UpdateCursor cursor, long maxCount, MemoryContext memory) {
+    public static @Nullable List<Update> tryCollect(UpdateCursor cursor, long maxCount, MemoryContext memory) {
         List<Update> updates = new ArrayList<>();
         long sizeBytes = 0;
         try (cursor) {

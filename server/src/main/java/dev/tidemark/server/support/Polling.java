@@ -1,4 +1,4 @@
-package dev.tidemark.server;
+package dev.tidemark.server.support;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;

@@ -1,12 +1,10 @@
-package dev.tidemark.sql.view;
+package dev.tidemark.sql.plan;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Values;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.logical.EqualValues;
-import dev.tidemark.sql.plan.AggregateCall;
-import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -59,8 +57,7 @@ public record AggregateLayout(int groupWidth, List<Expression> keys, List<Expres
                 groupWidth, new ArrayList<>(aggregate.keys()), new ArrayList<>(), new ArrayList<>());
         for (int index = 0; index < groupWidth; index++) {
             // The least representation keeps the output independent of the order in which 1.0 and 1.00 arrived.
-            boolean ambiguous =
-                    EqualValues.canDiffer(aggregate.keys().get(index).type());
+            boolean ambiguous = Values.canDiffer(aggregate.keys().get(index).type());
             layout.outputs.add(ambiguous ? new Extreme(index, false) : new GroupKey(index));
         }
         aggregate.aggregates().forEach(call -> layout.outputs.add(layout.addCall(call)));

@@ -1,15 +1,11 @@
-package dev.tidemark.sql.view;
+package dev.tidemark.sql.catalog;
 
 import dev.tidemark.core.SqlType;
-import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.ColumnDefinition;
-import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.optimizer.Optimizer;
-import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.AggregateLayout;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -67,19 +63,7 @@ public record ViewFragment(
                 .toList();
     }
 
-    /** Returns the read of the output rows that satisfy {@code filter}, with its key conjuncts pushed into the definition. */
-    public Plan.ViewScan createScan(AccessPath access, @Nullable Expression filter, Catalog catalog) {
-        Plan selected = new Plan.Filter(rows, Expressions.combineConjuncts(selectKeyConjuncts(filter)));
-        return new Plan.ViewScan(
-                table.id(),
-                access,
-                filter,
-                Optimizer.replan(selected, catalog),
-                getGroupWidth(),
-                table.getColumnTypes());
-    }
-
-    ViewFragment withCopies(List<TableDefinition.Index> copies) {
+    public ViewFragment withCopies(List<TableDefinition.Index> copies) {
         return new ViewFragment(
                 createTable(table.id(), table.name(), table.getColumnTypes(), List.of(), copies),
                 rows,
@@ -89,7 +73,7 @@ public record ViewFragment(
     }
 
     /** Returns a table that the system owns. It is stored only if it has a primary key. */
-    static TableDefinition createTable(
+    public static TableDefinition createTable(
             int id, String name, List<SqlType> types, List<Integer> primaryKey, List<TableDefinition.Index> indexes) {
         return new TableDefinition(
                 id,

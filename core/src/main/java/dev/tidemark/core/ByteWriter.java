@@ -1,4 +1,4 @@
-package dev.tidemark.core.codec;
+package dev.tidemark.core;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,11 +1,8 @@
-package dev.tidemark.sql.view;
+package dev.tidemark.sql.plan;
 
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.plan.AggregateCall;
-import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,11 +1,9 @@
-package dev.tidemark.dataflow.operator;
+package dev.tidemark.dataflow.source;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
-import dev.tidemark.dataflow.source.UpdateBatch;
-import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +12,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Yields what a mapper adds to its list for each input update, in batches that are bounded in rows and in bytes. The rows that the mapper creates count in a memory context until the next batch is requested. */
-final class MappingCursor implements UpdateCursor {
+public final class MappingCursor implements UpdateCursor {
     private static final int MIN_COUNTED_BYTES = 4 << 10;
 
     /** The objects of a row whose values are counted elsewhere. */
@@ -36,7 +34,7 @@ final class MappingCursor implements UpdateCursor {
      */
     private @Nullable Queue<Update> overflow;
 
-    MappingCursor(
+    public MappingCursor(
             UpdateCursor input,
             Cancellation cancellation,
             MemoryContext memory,

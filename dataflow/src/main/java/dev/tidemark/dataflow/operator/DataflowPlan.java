@@ -1,11 +1,7 @@
-package dev.tidemark.dataflow;
+package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.dataflow.operator.Execution;
-import dev.tidemark.dataflow.operator.Node;
-import dev.tidemark.dataflow.operator.NodeCompiler;
-import dev.tidemark.dataflow.operator.PlanAnalysis;
-import dev.tidemark.dataflow.operator.PlanRewrites;
-import dev.tidemark.dataflow.operator.RunningDataflow;
+import dev.tidemark.dataflow.Dataflow;
+import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;

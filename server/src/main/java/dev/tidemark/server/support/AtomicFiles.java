@@ -1,4 +1,4 @@
-package dev.tidemark.server;
+package dev.tidemark.server.support;
 
 import dev.tidemark.core.FileSync;
 import java.io.IOException;

@@ -1,11 +1,7 @@
-package dev.tidemark.sql.plan;
+package dev.tidemark.sql.catalog;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.ColumnDefinition;
-import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.catalog.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

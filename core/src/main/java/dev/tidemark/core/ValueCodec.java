@@ -1,10 +1,5 @@
-package dev.tidemark.core.codec;
+package dev.tidemark.core;
 
-import dev.tidemark.core.Bytes;
-import dev.tidemark.core.Interval;
-import dev.tidemark.core.Jsonb;
-import dev.tidemark.core.PaddedText;
-import dev.tidemark.core.Row;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.BitSet;

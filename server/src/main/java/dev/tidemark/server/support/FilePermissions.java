@@ -1,4 +1,4 @@
-package dev.tidemark.server;
+package dev.tidemark.server.support;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
