@@ -26,7 +26,7 @@ public final class Cancellation {
 
     public void cancel(SqlError error) {
         reason = error;
-        waiters.forEach(waiter -> waiter.completeExceptionally(error.toException()));
+        waiters.forEach(waiter -> waiter.completeExceptionally(SqlException.createAbort(error)));
     }
 
     public boolean isCancelled() {
@@ -36,7 +36,7 @@ public final class Cancellation {
     public void throwIfCancelled() {
         SqlError error = reason;
         if (error != null) {
-            throw error.toException();
+            throw SqlException.createAbort(error);
         }
         if (budget != null) {
             budget.chargeSteps(STEPS_PER_POLL);

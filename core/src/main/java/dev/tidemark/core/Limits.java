@@ -8,9 +8,6 @@ public final class Limits {
     /** Largest encoded row. */
     public static final int MAX_ROW_BYTES = 4 << 20;
 
-    /** Most memory of the values that an expression, or the expressions of one row, hold at the same time. */
-    public static final int MAX_EVALUATION_BYTES = 200 << 20;
-
     /** Most columns in one table or result. */
     public static final int MAX_COLUMN_COUNT = 1600;
 

@@ -22,6 +22,8 @@ public final class Row {
     private static final int OBJECT_BYTES = 96;
 
     private static final int VALUE_BYTES = 32;
+    private static final int MIN_SEARCHED_TEXT_LENGTH = 4 << 20;
+    private static final char MAX_LATIN1_CHARACTER = 0xFF;
 
     private static final VarHandle VALUES = findField("values", Object[].class);
     private static final VarHandle ENCODED = findField("encoded", Bytes.class);
@@ -97,14 +99,26 @@ public final class Row {
     public static long estimateValueBytes(@Nullable Object value) {
         return VALUE_BYTES
                 + switch (value) {
-                    case String text -> text.length();
-                    case PaddedText padded -> padded.text().length();
+                    case String text -> measureText(text);
+                    case PaddedText padded -> measureText(padded.text());
                     case Row row -> row.estimateHeapBytes();
                     case Bytes bytes -> bytes.getLength();
-                    case Jsonb jsonb -> jsonb.getText().length();
+                    case Jsonb jsonb -> measureText(jsonb.getText());
                     case BigDecimal number -> number.precision() / 2;
                     case null, default -> 0;
                 };
+    }
+
+    /** One character outside Latin-1 doubles the size of a string. Only a long one is worth the search. */
+    private static long measureText(String text) {
+        if (text.length() >= MIN_SEARCHED_TEXT_LENGTH) {
+            for (int index = 0; index < text.length(); index++) {
+                if (text.charAt(index) > MAX_LATIN1_CHARACTER) {
+                    return 2L * text.length();
+                }
+            }
+        }
+        return text.length();
     }
 
     public Row concat(Row other) {

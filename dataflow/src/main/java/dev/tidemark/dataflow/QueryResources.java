@@ -1,6 +1,7 @@
 package dev.tidemark.dataflow;
 
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
 import java.util.function.Supplier;
 
@@ -25,9 +26,14 @@ public record QueryResources(MemoryPool memory, long cacheBytes, QueryExecutors 
         return create(Runtime.getRuntime().maxMemory() / 2, QueryExecutors.INLINE);
     }
 
-    /** Returns the limits of one transaction or stream, with a new root context that the caller must close. */
+    /** Returns the limits of one transaction or stream. The caller must close their context, which is a child of the current one or else a new root. */
     public DataflowLimits openLimits(Supplier<Cancellation> cancellation) {
+        MemoryContext current = MemoryContext.getCurrent();
         return DataflowLimits.create(
-                memory.openContext(cancellation, MAX_MEMORY_WAIT_MILLIS), executors, memory.getCapacityBytes());
+                current.equals(MemoryContext.UNTRACKED)
+                        ? memory.openContext(cancellation, MAX_MEMORY_WAIT_MILLIS)
+                        : current.createNestedRoot(),
+                executors,
+                memory.getCapacityBytes());
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.gateway;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tidemark.core.Cancellation;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.auth.ScramVerifier;
 import dev.tidemark.gateway.auth.UserDirectory;
@@ -164,7 +163,7 @@ public final class Gateway implements AutoCloseable {
 
     private void startSession(Channel channel) {
         FrontendConnection connection =
-                new FrontendConnection(channel, services.admission().memory().openContext(Cancellation::new, 0));
+                new FrontendConnection(channel, services.admission().memory().openNonBlockingContext());
         channel.pipeline().addLast(connection);
         channels.add(channel);
         taskCount.incrementAndGet();

@@ -123,6 +123,17 @@ class BackPressureTest extends GatewayFixture {
     }
 
     @Test
+    void endsSessionOfStalledClientWhosePermitAnotherQueryWaitsFor() {
+        Gateway small = startSmallGateway(600_000);
+        WireClient stalled =
+                connectTo(small).addMessage('Q', formatSelect(1_000_000_000)).send();
+        waitUntilStalled(coordinator.producedRowCount::get);
+
+        assertThat(connectTo(small).runQuery(formatSelect(10_000))).endsWith("C(SELECT 10000) Z(I)");
+        assertThat(stalled.readUntilReady() + stalled.readUntilReady()).endsWith("EOF");
+    }
+
+    @Test
     void stopsReadingFromClientWhoseStatementIsBlocked() {
         client.addMessage('Q', formatUpdate(FakeCoordinator.BLOCKING_KEY)).send();
         int messageCount = 2_000;

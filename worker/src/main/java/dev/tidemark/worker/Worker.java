@@ -65,7 +65,8 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         nodeId = options.nodeId();
         topologyFile = new RecordFile<>(directory.resolve("topology"), Codec.of(Topology.class));
         newestTopology = new AtomicReference<>(readStoredTopology(topologyFile));
-        BackgroundPools pools = new BackgroundPools(options.threadCount(), options.memoryBytes());
+        BackgroundPools pools =
+                new BackgroundPools(options.threadCount(), options.memoryBytes(), options.statementMemory());
         EntryApplier applier = new EntryApplier(this::updateTopology, pools.getApplyPool());
         context = new ReplicaContext(
                 directory,
@@ -75,7 +76,8 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 new SharedFollower(feed, applier, waiters),
                 pools,
                 this::listPeers);
-        reads = new ReadService(this, waiters, options.threadCount(), options.memoryBytes(), meters);
+        reads = new ReadService(
+                this, waiters, options.threadCount(), options.memoryBytes(), options.statementMemory(), meters);
         checkpointServer = new CheckpointServer(directory.resolve("leases"), this, transport);
     }
 

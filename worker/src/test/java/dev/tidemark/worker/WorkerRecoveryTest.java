@@ -10,6 +10,8 @@ import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -226,7 +228,8 @@ class WorkerRecoveryTest {
     }
 
     private void startWorker(int nodeId) {
-        var options = new WorkerOptions(directory.resolve(Integer.toString(nodeId)), nodeId, 16 << 20, 1);
+        var options = new WorkerOptions(
+                directory.resolve(Integer.toString(nodeId)), nodeId, 16 << 20, new MemoryPool(64 << 20), 1);
         Worker worker = Worker.open(options, network.startNode(getAddress(nodeId)), log, new SimpleMeterRegistry());
         worker.updateTopology(topology);
         workers.put(nodeId, worker);

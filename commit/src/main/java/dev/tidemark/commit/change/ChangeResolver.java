@@ -3,6 +3,7 @@ package dev.tidemark.commit.change;
 import com.google.common.base.Verify;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -10,6 +11,7 @@ import dev.tidemark.sql.catalog.TableKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,21 +66,19 @@ final class ChangeResolver {
     }
 
     private static List<TableUpdate> consolidateUpdates(List<TableUpdate> updates) {
-        Map<Row, TableUpdate> updatesByRow = new LinkedHashMap<>();
+        Multiset<Row> rows = new Multiset<>();
+        Map<Row, TableUpdate> firstUpdates = new HashMap<>();
         for (TableUpdate update : updates) {
-            updatesByRow.merge(
-                    update.row(),
-                    update,
-                    (left, right) -> left.diff() + right.diff() == 0
-                            ? null
-                            : new TableUpdate(
-                                    left.tableId(),
-                                    left.key(),
-                                    left.row(),
-                                    left.diff() + right.diff(),
-                                    left.isNewKey()));
+            if (rows.add(update.row(), update.diff()) == update.diff()) {
+                firstUpdates.put(update.row(), update);
+            }
         }
-        return new ArrayList<>(updatesByRow.values());
+        List<TableUpdate> result = new ArrayList<>(rows.getDistinctCount());
+        rows.forEach((row, diff) -> {
+            TableUpdate first = Objects.requireNonNull(firstUpdates.get(row));
+            result.add(new TableUpdate(first.tableId(), first.key(), row, diff, first.isNewKey()));
+        });
+        return result;
     }
 
     private static List<RowChange> listAdditions(List<TableUpdate> updates) {

@@ -6,6 +6,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadShortcut;
@@ -85,7 +86,7 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
         UpdateCursor changes = committed.readChanges(spec, afterTimestamp, timestamp);
         return ownUpdates.isEmpty()
                 ? changes
-                : new AdjustedCursor(changes, Set.of(), Updates.accumulate(spec, Updates.consolidate(ownUpdates)));
+                : new AdjustedCursor(changes, Set.of(), Updates.accumulate(spec, Cursors.consolidate(ownUpdates)));
     }
 
     @Override

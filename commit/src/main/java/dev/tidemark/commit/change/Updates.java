@@ -3,9 +3,9 @@ package dev.tidemark.commit.change;
 import com.google.common.base.Verify;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -23,15 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Operations on lists of updates. */
 public final class Updates {
     private Updates() {}
-
-    /** Sums the diffs of equal rows and drops the zeros. */
-    public static List<Update> consolidate(List<Update> updates) {
-        Multiset<Row> rows = new Multiset<>();
-        updates.forEach(update -> rows.add(update.row(), update.diff()));
-        List<Update> result = new ArrayList<>(rows.getDistinctCount());
-        rows.forEach((row, diff) -> result.add(new Update(row, diff)));
-        return result;
-    }
 
     /** Applies the accumulation of {@code spec}, if it has one, to updates that the spec selects. */
     public static List<Update> accumulate(ReadSpec spec, List<Update> updates) {
@@ -53,7 +44,7 @@ public final class Updates {
         if (spec.reduction() instanceof ReadSpec.Accumulate accumulate) {
             return sumAdditiveRows(all, accumulate.accumulation().keys().size());
         }
-        List<Update> result = consolidate(all);
+        List<Update> result = Cursors.consolidate(all);
         result.forEach(update -> Verify.verify(update.diff() == 1, "row has multiplicity %s", update.diff()));
         return result;
     }

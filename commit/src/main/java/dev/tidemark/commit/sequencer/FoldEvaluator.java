@@ -28,6 +28,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.Dataflow;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.Catalog;
@@ -348,7 +349,7 @@ final class FoldEvaluator {
         updates.forEach(corrections::add);
         rows.addAll(0, previous.rows());
         Effect effect = new Effect(
-                List.of(), new StatementOutput(rowCount, Updates.consolidate(rows), false, plan.getResultTypeHash()));
+                List.of(), new StatementOutput(rowCount, Cursors.consolidate(rows), false, plan.getResultTypeHash()));
         return new Result(List.of(EncodedEffect.encode(effect)), null, corrections.copyChunks(), host.getUpdateCount());
     }
 

@@ -2,12 +2,12 @@ package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.change.CarriedRead;
 import dev.tidemark.commit.change.TooLargeException;
-import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.WorkBudget;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.operator.OrderedPrefix;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
@@ -107,7 +107,7 @@ final class QueueHeadCache {
         boolean advance(long lastTimestamp, WorkBudget scanBudget) {
             List<Update> updates;
             try {
-                updates = Updates.consolidate(tail.selectUpdates(read, table, timestamp, scanBudget));
+                updates = Cursors.consolidate(tail.selectUpdates(read, table, timestamp, scanBudget));
             } catch (TooLargeException _) {
                 return false;
             }

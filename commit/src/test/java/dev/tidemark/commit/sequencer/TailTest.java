@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.TooLargeException;
-import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.protocol.ChangeCursor;
@@ -14,6 +13,8 @@ import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.WorkBudget;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.ArrayList;
@@ -171,9 +172,9 @@ class TailTest {
                     .filter(condition::matches)
                     .forEach(match -> expected.add(new Update(match, -1)));
             try {
-                assertThat(Updates.consolidate(tail.selectUpdates(
+                assertThat(Cursors.consolidate(tail.selectUpdates(
                                 ReadSpec.of(TABLE.id(), condition), TABLE, afterTimestamp, createScanBudget(1000))))
-                        .containsExactlyInAnyOrderElementsOf(Updates.consolidate(expected));
+                        .containsExactlyInAnyOrderElementsOf(Cursors.consolidate(expected));
                 answeredCount++;
             } catch (TooLargeException e) {
                 assertThat(afterTimestamp).isLessThan(timestamp);

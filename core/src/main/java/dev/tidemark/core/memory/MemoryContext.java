@@ -1,10 +1,13 @@
 package dev.tidemark.core.memory;
 
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes that one piece of work holds. A root context belongs to a transaction, a stream or a session, and a child to a
+ * The bytes that one piece of work holds. A root context belongs to a session or a background task, and a child to a
  * part of it with a shorter life. Closing a context releases its bytes and those of its children, and turns later changes into
  * no-ops. Any thread may use it.
  */
@@ -12,24 +15,57 @@ public final class MemoryContext implements AutoCloseable {
     /** Counts nothing and never refuses, for work whose size is bounded otherwise. */
     public static final MemoryContext UNTRACKED = new MemoryContext(null, null);
 
+    private static final ScopedValue<MemoryContext> CURRENT = ScopedValue.newInstance();
+
     /** Far enough below zero that no sequence of changes reopens the context. */
     private static final long CLOSED = Long.MIN_VALUE / 2;
 
     private final AtomicLong usedBytes = new AtomicLong();
     private final @Nullable MemoryContext parent;
     private final MemoryPool.@Nullable Client client;
+    private final boolean isNestedRoot;
 
     MemoryContext(@Nullable MemoryContext parent, MemoryPool.@Nullable Client client) {
+        this(parent, client, false);
+    }
+
+    private MemoryContext(@Nullable MemoryContext parent, MemoryPool.@Nullable Client client, boolean isNestedRoot) {
+        this.isNestedRoot = isNestedRoot;
         this.parent = parent;
         this.client = client;
+    }
+
+    /** Returns the context of the innermost {@link #run} on the calling thread, or {@link #UNTRACKED}. */
+    public static MemoryContext getCurrent() {
+        return CURRENT.orElse(UNTRACKED);
+    }
+
+    /** Runs {@code work} with this as the {@linkplain #getCurrent current} context, in which computed values count. */
+    public void run(Runnable work) {
+        ScopedValue.where(CURRENT, this).run(work);
+    }
+
+    /** As {@link #run}, for work with a result. */
+    public <T extends @Nullable Object, X extends Throwable> T call(ScopedValue.CallableOp<T, X> work) throws X {
+        return ScopedValue.where(CURRENT, this).call(work);
     }
 
     public MemoryContext createChild() {
         return client == null ? this : new MemoryContext(this, client);
     }
 
+    /** Returns a child that is the {@linkplain #getRoot root} of its own descendants, such as the context of a session's transaction. */
+    public MemoryContext createNestedRoot() {
+        return client == null ? this : new MemoryContext(this, client, true);
+    }
+
+    /** Returns the context of the whole transaction or stream. */
     public MemoryContext getRoot() {
-        return parent == null ? this : parent.getRoot();
+        return parent == null || isNestedRoot ? this : parent.getRoot();
+    }
+
+    private MemoryContext getPoolRoot() {
+        return parent == null ? this : parent.getPoolRoot();
     }
 
     public long getUsedBytes() {
@@ -61,26 +97,60 @@ public final class MemoryContext implements AutoCloseable {
      */
     public void awaitCapacity() {
         if (client != null) {
-            client.awaitCapacity(getRoot(), this, 0);
+            client.awaitCapacity(getPoolRoot(), this, 0);
         }
     }
 
     /** Blocks until the pool has room for {@code byteCount} bytes that are not allocated yet, and counts them unless it throws. */
     public void acquireBytes(long byteCount) {
         if (client != null) {
-            client.awaitCapacity(getRoot(), this, byteCount);
+            client.awaitCapacity(getPoolRoot(), this, byteCount);
         }
+    }
+
+    /** As {@link #acquireBytes(long)}, with up to {@code spareBytes} more unless the work is large already. Returns the sum. */
+    public long acquireBytes(long byteCount, long spareBytes) {
+        if (client == null) {
+            return byteCount + spareBytes;
+        }
+        long roomBytes = client.getSpareLimitBytes() - getPoolRoot().getUsedBytes() - byteCount;
+        long totalBytes = byteCount + Math.clamp(roomBytes, 0, spareBytes);
+        acquireBytes(totalBytes);
+        return totalBytes;
     }
 
     /** Returns whether {@code byteCount} more bytes need no wait. Work that can do without them should not take them otherwise. */
     public boolean hasRoomFor(long byteCount) {
-        return client == null || client.hasRoomFor(getRoot().getUsedBytes(), byteCount);
+        return client == null || client.hasRoomFor(getPoolRoot().getUsedBytes(), byteCount);
     }
 
     /** Throws 53000 unless this work may keep its memory for as long as its client is idle. Only its own thread may call it. */
     public void checkRetention() {
         if (client != null) {
-            client.retainBytes(getRoot().getUsedBytes());
+            client.retainBytes(getPoolRoot().getUsedBytes());
+        }
+    }
+
+    /**
+     * Runs {@code wait}, during which the client does not read, and counts the work as idle meanwhile. Only its own thread may
+     * call it.
+     *
+     * @param wait receives a test of whether idle work keeps other work waiting, and this work should therefore end
+     */
+    public void runStalled(Consumer<BooleanSupplier> wait) {
+        MemoryPool.Client owner = Objects.requireNonNull(client);
+        long retainedBytes = owner.getRetainedBytes();
+        try {
+            wait.accept(() -> owner.recordStall(getPoolRoot().getUsedBytes()));
+        } finally {
+            owner.setRetainedBytes(retainedBytes);
+        }
+    }
+
+    /** Ends the position in the queue and the claims of the work so far, in a root context that outlives it. Only its own thread may call it. */
+    public void releaseClaims() {
+        if (client != null) {
+            client.releaseClaims(getUsedBytes());
         }
     }
 
@@ -97,7 +167,7 @@ public final class MemoryContext implements AutoCloseable {
                 propagateChange(client, previousBytes, 0);
             }
             if (parent == null) {
-                client.releaseClaims();
+                releaseClaims();
             }
         }
     }

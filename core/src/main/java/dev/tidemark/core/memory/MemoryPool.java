@@ -4,10 +4,8 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -19,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heap that the {@link MemoryContext}s of one role share. What a root context may do depends on its size:
+ * The heap that the {@link MemoryContext}s of one node share. What a root context may do depends on its size:
  *
  * <ul>
  *   <li>Up to {@link #GUARANTEED_BYTES} it is never delayed or refused. Admission bounds the number of such contexts.
@@ -37,24 +35,18 @@ public final class MemoryPool {
     /** A context counts in multiples of this, rounded down, so a point statement touches no shared state. */
     private static final long GRANULE_BYTES = 8 << 10;
 
-    /** Waiters hold permits for running statements, and must leave most of them to statements that stay small. */
-    private static final int MAX_WAITER_COUNT = 384;
-
-    /** Priority passes on once its holder has not grown for this long, for example because its client does not read. */
+    /** Priority passes on once its holder has not grown for this long, for example because it streams in constant memory. */
     private static final long PRIORITY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** The holder of priority blocks all other waiters, so it gives up sooner than they do. */
-    private static final long MAX_PRIORITY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MAX_PRIORITY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long FIRST_WAITER_POLL_MILLIS = 10;
     private static final long WAITER_POLL_MILLIS = 250;
 
     private final long capacityBytes;
 
-    /** The usage above which large contexts wait. */
-    private final long scarceBytes;
-
-    /** The usage above which a large context without priority is refused, because waiters keep what they have allocated. */
+    /** The most that large contexts without priority take the usage to, however many small ones there are. */
     private final long overloadBytes;
 
     /** The usage above which only small contexts grow. */
@@ -63,9 +55,18 @@ public final class MemoryPool {
     /** The most that large work may keep while its clients are idle. */
     private final long maxIdleBytes;
 
-    private final AtomicLong idleBytes = new AtomicLong();
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong idleBytes = new AtomicLong();
+
+    /** The sum of {@link Waiter#evictableBytes}. */
+    private final AtomicLong waitingBytes = new AtomicLong();
+
+    /** The contexts of up to {@link #GUARANTEED_BYTES}. */
+    private final AtomicLong guaranteedBytes = new AtomicLong();
+
+    /** The other contexts of up to {@link #SMALL_BYTES}. */
     private final AtomicLong smallBytes = new AtomicLong();
+
     private final AtomicLong sequence = new AtomicLong();
     private final AtomicLong refusalCount = new AtomicLong();
     private final AtomicInteger waiterCount = new AtomicInteger();
@@ -73,19 +74,32 @@ public final class MemoryPool {
     private final NavigableSet<Waiter> waiters = new ConcurrentSkipListSet<>(
             Comparator.<Waiter>comparingLong(waiter -> waiter.age).thenComparingLong(waiter -> waiter.id));
 
+    /** When a waiter last got its memory. Waits time out only while the queue does not advance. */
+    private volatile long lastGrantNanos = System.nanoTime();
+
     private record Priority(Client holder, long renewalNanos) {}
 
     public MemoryPool(long capacityBytes) {
         this.capacityBytes = capacityBytes;
-        scarceBytes = capacityBytes / 2;
-        maxIdleBytes = capacityBytes / 2;
+        maxIdleBytes = capacityBytes / 4;
         overloadBytes = capacityBytes / 4 * 3;
         largeLimitBytes = capacityBytes / 8 * 7;
     }
 
-    /** Returns a root context whose waits end after {@code maxWaitMillis}, or with the current {@code cancellation}. */
+    /** Returns a root context whose waits end with the current {@code cancellation}, or once no waiter has advanced for {@code maxWaitMillis}. */
     public MemoryContext openContext(Supplier<Cancellation> cancellation, long maxWaitMillis) {
-        return new MemoryContext(null, new Client(cancellation, TimeUnit.MILLISECONDS.toNanos(maxWaitMillis)));
+        return openContext(cancellation, maxWaitMillis, () -> {});
+    }
+
+    /** As {@link #openContext(Supplier, long)}. {@code waitListener} runs before each wait, on the waiting thread. */
+    public MemoryContext openContext(Supplier<Cancellation> cancellation, long maxWaitMillis, Runnable waitListener) {
+        return new MemoryContext(
+                null, new Client(cancellation, TimeUnit.MILLISECONDS.toNanos(maxWaitMillis), waitListener));
+    }
+
+    /** Returns a root context for a shared thread. It passes the waiters, which may depend on its work, or is refused at once. */
+    public MemoryContext openNonBlockingContext() {
+        return openContext(Cancellation::new, 0);
     }
 
     public long getCapacityBytes() {
@@ -104,15 +118,43 @@ public final class MemoryPool {
         return refusalCount.get();
     }
 
-    /** Returns whether a small context may grow by {@code byteCount}. */
-    private boolean hasSmallRoomFor(long byteCount) {
-        return smallBytes.get() + byteCount <= capacityBytes - largeLimitBytes
-                || usedBytes.get() + byteCount <= capacityBytes;
+    /** Returns the usage above which large contexts wait. */
+    private long getScarceBytes() {
+        return Math.min(overloadBytes, capacityBytes / 2 + guaranteedBytes.get() + smallBytes.get());
     }
 
+    /** Returns what large contexts could hold if all running ones ended. */
+    private long getAttainableBytes() {
+        return largeLimitBytes - idleBytes.get() - guaranteedBytes.get() - smallBytes.get();
+    }
+
+    private boolean isSmallWithRoom(long heldBytes, long byteCount) {
+        long requiredBytes = heldBytes + byteCount;
+        return requiredBytes <= GUARANTEED_BYTES
+                || (requiredBytes <= SMALL_BYTES
+                        && (smallBytes.get() + byteCount <= capacityBytes - largeLimitBytes
+                                || usedBytes.get() + byteCount <= capacityBytes / 2));
+    }
+
+    private void addToSizeClass(long contextBytes, int sign) {
+        if (contextBytes > 0 && contextBytes <= SMALL_BYTES) {
+            (contextBytes <= GUARANTEED_BYTES ? guaranteedBytes : smallBytes).addAndGet(sign * contextBytes);
+        }
+    }
+
+    /** Returns the oldest waiter that fits once the running work has ended, or else the oldest that fits if other waiters are evicted. */
     private @Nullable Waiter findFirstWaiter() {
-        Iterator<Waiter> iterator = waiters.iterator();
-        return iterator.hasNext() ? iterator.next() : null;
+        long attainableBytes = getAttainableBytes();
+        long largeWaiterBytes = waitingBytes.get();
+        Waiter fallback = null;
+        for (Waiter waiter : waiters) {
+            long roomBytes = attainableBytes + waiter.client.retainedBytes - waiter.heldBytes - waiter.pendingBytes;
+            if (roomBytes >= largeWaiterBytes - waiter.evictableBytes) {
+                return waiter;
+            }
+            fallback = fallback == null && roomBytes >= 0 ? waiter : fallback;
+        }
+        return fallback;
     }
 
     private void wakeFirstWaiter() {
@@ -121,30 +163,31 @@ public final class MemoryPool {
         }
     }
 
-    /** Refuses the youngest waiters of other clients if that frees {@code byteCount}, and otherwise none. */
-    private void evictWaiters(Client beneficiary, long byteCount) {
-        List<Waiter> victims = new ArrayList<>();
-        long freedBytes = 0;
-        for (Iterator<Waiter> youngest = waiters.descendingIterator(); freedBytes < byteCount && youngest.hasNext(); ) {
+    /** Refuses the youngest large waiters until the others leave {@code beneficiary} room, which running work cannot free. */
+    private void evictWaiters(Waiter beneficiary) {
+        long excessBytes = beneficiary.heldBytes
+                + beneficiary.pendingBytes
+                - beneficiary.client.retainedBytes
+                + waitingBytes.get()
+                - beneficiary.evictableBytes
+                - getAttainableBytes();
+        for (Iterator<Waiter> youngest = waiters.descendingIterator(); excessBytes > 0 && youngest.hasNext(); ) {
             Waiter waiter = youngest.next();
-            if (waiter.client != beneficiary && waiter.heldBytes > GUARANTEED_BYTES) {
-                victims.add(waiter);
-                freedBytes += waiter.heldBytes;
+            if (waiter.client != beneficiary.client && waiter.evictableBytes > 0) {
+                waiter.evict();
+                excessBytes -= waiter.evictableBytes;
             }
-        }
-        if (freedBytes >= byteCount) {
-            victims.forEach(Waiter::evict);
         }
     }
 
-    private SqlException createRefusal() {
+    private SqlException createRefusal(String reason) {
         refusalCount.incrementAndGet();
-        return SqlError.of(
+        return SqlException.createAbort(SqlError.of(
                         SqlState.INSUFFICIENT_RESOURCES,
                         "the node is overloaded: other work holds most of its %d MiB for statements"
                                 .formatted(capacityBytes >> 20))
-                .withHint("Retry when fewer large statements, open transactions or unread results hold memory.")
-                .toException();
+                .withDetail(reason)
+                .withHint("Retry when fewer large statements, open transactions or unread results hold memory."));
     }
 
     private static long roundToGranule(long byteCount) {
@@ -156,14 +199,21 @@ public final class MemoryPool {
         private final long age;
         private final long id;
         private final long heldBytes;
+        private final long pendingBytes;
+
+        /** What {@link #getAttainableBytes} counts on although this waiter holds it. */
+        private final long evictableBytes;
+
         private volatile CompletableFuture<Boolean> signal = new CompletableFuture<>();
         private volatile boolean evicted;
 
-        Waiter(Client client, long age, long id, long heldBytes) {
+        Waiter(Client client, long id, long heldBytes, long pendingBytes) {
             this.client = client;
-            this.age = age;
+            this.age = client.age;
             this.id = id;
             this.heldBytes = heldBytes;
+            this.pendingBytes = pendingBytes;
+            evictableBytes = heldBytes > SMALL_BYTES ? Math.max(0, heldBytes - client.retainedBytes) : 0;
         }
 
         void evict() {
@@ -176,6 +226,7 @@ public final class MemoryPool {
     final class Client {
         private final Supplier<Cancellation> cancellation;
         private final long maxWaitNanos;
+        private final Runnable waitListener;
 
         /** The largest size that was granted. Work that streams in constant memory does not wait again. */
         private volatile long grantedBytes;
@@ -183,37 +234,42 @@ public final class MemoryPool {
         /** The position of the first wait among those of all clients, or 0. */
         private volatile long age;
 
-        private long retainedBytes;
+        /** The part of {@link #idleBytes} that is this client's. Only the thread of its work changes it. */
+        private volatile long retainedBytes;
 
-        private Client(Supplier<Cancellation> cancellation, long maxWaitNanos) {
+        private Client(Supplier<Cancellation> cancellation, long maxWaitNanos, Runnable waitListener) {
             this.cancellation = cancellation;
             this.maxWaitNanos = maxWaitNanos;
+            this.waitListener = waitListener;
         }
 
         void recordChange(long previousBytes, long newBytes) {
             long previous = roundToGranule(previousBytes);
             long current = roundToGranule(newBytes);
             if (previous != current) {
-                if (Math.min(previous, current) <= SMALL_BYTES) {
-                    smallBytes.addAndGet(
-                            (current <= SMALL_BYTES ? current : 0) - (previous <= SMALL_BYTES ? previous : 0));
-                }
-                if (usedBytes.addAndGet(current - previous) <= scarceBytes && current < previous) {
+                addToSizeClass(previous, -1);
+                addToSizeClass(current, 1);
+                long totalBytes = usedBytes.addAndGet(current - previous);
+                if (current < previous && waiterCount.get() > 0 && totalBytes <= getScarceBytes()) {
                     wakeFirstWaiter();
                 }
             }
         }
 
         boolean isScarce() {
-            return usedBytes.get() > scarceBytes;
+            return usedBytes.get() > getScarceBytes();
         }
 
         boolean hasRoomFor(long heldBytes, long byteCount) {
             return isSmallWithRoom(heldBytes, byteCount)
-                    || usedBytes.get() + byteCount <= (hasPriority() ? overloadBytes : scarceBytes);
+                    || usedBytes.get() + byteCount <= (hasPriority() ? overloadBytes : getScarceBytes());
         }
 
-        /** Only the thread of the work calls this and {@link #releaseClaims}. */
+        /** Returns the size up to which a context may take memory that it can do without. */
+        long getSpareLimitBytes() {
+            return getAttainableBytes() / 3 * 2;
+        }
+
         void retainBytes(long heldBytes) {
             long ownBytes = roundToGranule(heldBytes);
             if (ownBytes > retainedBytes) {
@@ -221,13 +277,35 @@ public final class MemoryPool {
                 long limitBytes = ownBytes > SMALL_BYTES ? maxIdleBytes : overloadBytes;
                 // One large transaction may exceed the limit, unless the others hold much.
                 if (otherBytes + ownBytes > limitBytes && otherBytes > maxIdleBytes / 2) {
-                    throw createRefusal();
+                    throw createRefusal("Open transactions and unread results hold their whole share.");
                 }
             }
             setRetainedBytes(ownBytes);
         }
 
-        private void setRetainedBytes(long byteCount) {
+        boolean recordStall(long heldBytes) {
+            releasePriority();
+            setRetainedBytes(roundToGranule(heldBytes));
+            return heldBytes > SMALL_BYTES && waiterCount.get() > 0 && idleBytes.get() > maxIdleBytes;
+        }
+
+        /** Makes the next work a newcomer, and reduces the claim to idle memory to {@code heldBytes}. */
+        void releaseClaims(long heldBytes) {
+            if (retainedBytes != 0) {
+                setRetainedBytes(Math.min(retainedBytes, roundToGranule(heldBytes)));
+            }
+            if (grantedBytes != 0 || age != 0) {
+                releasePriority();
+                grantedBytes = 0;
+                age = 0;
+            }
+        }
+
+        long getRetainedBytes() {
+            return retainedBytes;
+        }
+
+        void setRetainedBytes(long byteCount) {
             if (byteCount != retainedBytes) {
                 idleBytes.addAndGet(byteCount - retainedBytes);
                 retainedBytes = byteCount;
@@ -243,14 +321,19 @@ public final class MemoryPool {
             }
             long requiredBytes = heldBytes + pendingBytes;
             if (requiredBytes > largeLimitBytes) {
-                throw SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
+                throw SqlException.createAbort(SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
                         .withDetail(
                                 "The statement or its transaction needs more than " + (largeLimitBytes >> 20) + " MiB.")
-                        .withHint("Select or write fewer rows.")
-                        .toException();
+                        .withHint("Select or write fewer rows, or compute smaller values."));
+            }
+            if (maxWaitNanos == 0) {
+                if (!tryGrant(context, pendingBytes, largeLimitBytes)) {
+                    throw createRefusal("A shared thread cannot wait for memory.");
+                }
+                return;
             }
             boolean grows = requiredBytes > grantedBytes;
-            long limitBytes = !grows ? overloadBytes : waiterCount.get() == 0 ? scarceBytes : 0;
+            long limitBytes = !grows ? largeLimitBytes : waiterCount.get() == 0 ? getScarceBytes() : 0;
             if (!tryGrant(context, pendingBytes, limitBytes)
                     && !(renewPriority() && tryGrant(context, pendingBytes, largeLimitBytes))) {
                 waitInQueue(context, heldBytes, pendingBytes);
@@ -258,20 +341,6 @@ public final class MemoryPool {
             if (grows) {
                 grantedBytes = requiredBytes;
             }
-        }
-
-        /** Gives up priority and the share for idle work. */
-        void releaseClaims() {
-            setRetainedBytes(0);
-            Priority current = age == 0 ? null : priority.get();
-            if (current != null && current.holder() == this && priority.compareAndSet(current, null)) {
-                wakeFirstWaiter();
-            }
-        }
-
-        private boolean isSmallWithRoom(long heldBytes, long byteCount) {
-            long requiredBytes = heldBytes + byteCount;
-            return requiredBytes <= GUARANTEED_BYTES || (requiredBytes <= SMALL_BYTES && hasSmallRoomFor(byteCount));
         }
 
         /** Adds before it checks, so that two threads cannot both take the last bytes. */
@@ -288,41 +357,66 @@ public final class MemoryPool {
         }
 
         private void waitInQueue(MemoryContext context, long heldBytes, long pendingBytes) {
-            long startNanos = System.nanoTime();
+            boolean isNewcomer = age == 0 && grantedBytes == 0;
             long id = sequence.incrementAndGet();
             age = age == 0 ? id : age;
-            Waiter waiter = new Waiter(this, age, id, heldBytes);
-            boolean isQueueFull = waiterCount.incrementAndGet() > MAX_WAITER_COUNT;
+            Waiter waiter = new Waiter(this, id, heldBytes, pendingBytes);
+            // Waiters keep what they have allocated, so the queue is bounded in bytes too.
+            boolean isQueueFull =
+                    waitingBytes.addAndGet(waiter.evictableBytes) > capacityBytes / 2 && waiter.evictableBytes > 0;
+            isQueueFull |= waiterCount.incrementAndGet() > capacityBytes / (4 * GUARANTEED_BYTES);
             waiters.add(waiter);
             try {
-                for (boolean isNew = true; ; isNew = false) {
-                    CompletableFuture<Boolean> signal = new CompletableFuture<>();
-                    waiter.signal = signal;
-                    boolean isFirst = findFirstWaiter() == waiter;
-                    if (isFirst && tryGrant(context, pendingBytes, scarceBytes)) {
-                        return;
-                    }
-                    boolean hasPriority = renewPriority() || (isFirst && tryTakePriority());
-                    if (hasPriority && tryGrant(context, pendingBytes, largeLimitBytes)) {
-                        return;
-                    }
-                    boolean isOverloaded = isQueueFull || (pendingBytes == 0 && usedBytes.get() > overloadBytes);
-                    long timeoutNanos = hasPriority ? Math.min(maxWaitNanos, MAX_PRIORITY_WAIT_NANOS) : maxWaitNanos;
-                    if (waiter.evicted
-                            || (isNew && isOverloaded && !hasPriority)
-                            || System.nanoTime() - startNanos >= timeoutNanos) {
-                        throw createRefusal();
-                    }
-                    if (hasPriority) {
-                        evictWaiters(this, usedBytes.get() + pendingBytes - largeLimitBytes);
-                    }
-                    long pollMillis = isFirst || hasPriority ? FIRST_WAITER_POLL_MILLIS : WAITER_POLL_MILLIS;
-                    cancellation.get().await(signal.completeOnTimeout(false, pollMillis, TimeUnit.MILLISECONDS));
-                }
+                awaitGrant(waiter, context, isNewcomer && isQueueFull);
+                lastGrantNanos = System.nanoTime();
             } finally {
                 waiters.remove(waiter);
                 waiterCount.decrementAndGet();
+                waitingBytes.addAndGet(-waiter.evictableBytes);
                 wakeFirstWaiter();
+            }
+        }
+
+        private void awaitGrant(Waiter waiter, MemoryContext context, boolean isQueueFull) {
+            long startNanos = System.nanoTime();
+            while (true) {
+                CompletableFuture<Boolean> signal = new CompletableFuture<>();
+                waiter.signal = signal;
+                boolean isFirst = findFirstWaiter() == waiter;
+                if (isSmallWithRoom(waiter.heldBytes, waiter.pendingBytes)) {
+                    context.addBytes(waiter.pendingBytes);
+                    return;
+                }
+                // What waiters hold is released only if they run, so it must not keep them all waiting.
+                long sharedLimitBytes =
+                        Math.min(getScarceBytes() + waitingBytes.get(), (overloadBytes + largeLimitBytes) / 2);
+                if (isFirst && tryGrant(context, waiter.pendingBytes, sharedLimitBytes)) {
+                    return;
+                }
+                boolean hasPriority = isFirst && (renewPriority() || tryTakePriority());
+                if (hasPriority && tryGrant(context, waiter.pendingBytes, largeLimitBytes)) {
+                    return;
+                }
+                long nowNanos = System.nanoTime();
+                long stalledNanos = Math.min(nowNanos - startNanos, nowNanos - lastGrantNanos);
+                if (waiter.evicted) {
+                    throw createRefusal("An older statement needs the memory of this one.");
+                }
+                if (isQueueFull && !isFirst) {
+                    throw createRefusal("The queue of statements that wait for memory is full.");
+                }
+                if (stalledNanos >= (hasPriority ? Math.min(maxWaitNanos, MAX_PRIORITY_WAIT_NANOS) : maxWaitNanos)) {
+                    throw createRefusal("The queue of statements that wait for memory did not advance.");
+                }
+                if (hasPriority) {
+                    evictWaiters(waiter);
+                } else {
+                    releasePriority();
+                }
+                isQueueFull = false;
+                waitListener.run();
+                long pollMillis = isFirst ? FIRST_WAITER_POLL_MILLIS : WAITER_POLL_MILLIS;
+                cancellation.get().await(signal.completeOnTimeout(false, pollMillis, TimeUnit.MILLISECONDS));
             }
         }
 
@@ -336,11 +430,22 @@ public final class MemoryPool {
                     && priority.compareAndSet(current, new Priority(this, System.nanoTime()));
         }
 
+        /** An older client takes priority at once, because it is likely to release its memory sooner. */
         private boolean tryTakePriority() {
             Priority current = priority.get();
             long nowNanos = System.nanoTime();
-            return (current == null || nowNanos - current.renewalNanos() > PRIORITY_TIMEOUT_NANOS)
+            return (current == null
+                            || age < current.holder().age
+                            || nowNanos - current.renewalNanos() > PRIORITY_TIMEOUT_NANOS)
                     && priority.compareAndSet(current, new Priority(this, nowNanos));
+        }
+
+        private void releasePriority() {
+            if (priority.get() instanceof Priority current
+                    && current.holder() == this
+                    && priority.compareAndSet(current, null)) {
+                wakeFirstWaiter();
+            }
         }
     }
 }

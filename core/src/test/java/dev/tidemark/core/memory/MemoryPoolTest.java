@@ -66,6 +66,34 @@ class MemoryPoolTest {
     }
 
     @Test
+    void waiterThatCannotFitBesideIdleWorkDoesNotBlockTheQueue() {
+        MemoryContext idle = openContext(0);
+        idle.addBytes(40 * MEBIBYTE);
+        idle.checkRetention();
+        CompletableFuture<?> huge = CompletableFuture.runAsync(
+                () -> openContext(LONG_WAIT_MILLIS).acquireBytes(30 * MEBIBYTE), Thread::startVirtualThread);
+        while (pool.getWaiterCount() == 0) {
+            Thread.yield();
+        }
+
+        try (MemoryContext younger = openContext(LONG_WAIT_MILLIS)) {
+            younger.acquireBytes(MEBIBYTE);
+        }
+        assertThat(huge).isNotDone();
+        idle.close();
+        huge.join();
+    }
+
+    @Test
+    void closingANestedRootReleasesWhatOutlivedItsChildren() {
+        MemoryContext session = openContext(0);
+        MemoryContext transaction = session.createNestedRoot();
+        transaction.createChild().getRoot().addBytes(MEBIBYTE);
+        transaction.close();
+        assertThat(session.getUsedBytes()).isZero();
+    }
+
+    @Test
     void cancellationEndsAWait() {
         openContext(0).addBytes(LARGE_LIMIT_BYTES);
         Cancellation cancellation = new Cancellation();

@@ -55,6 +55,11 @@ final class AggregateFunctions {
 
     /** Returns {@code string_agg} or {@code array_agg}. Rows that the call's order does not separate sort by their values. */
     static @Nullable Object finishCollection(AggregateCall call, ValueMultiset values) {
+        return ValueMeter.<AggregateCall, ValueMultiset, @Nullable Object>evaluate(
+                AggregateFunctions::collectValues, call, values);
+    }
+
+    private static @Nullable Object collectValues(AggregateCall call, ValueMultiset values) {
         List<Row> inputs = new ArrayList<>();
         long[] repeatedBytes = {0};
         ObjLongConsumer<Object> collector = (value, count) -> {
@@ -95,6 +100,7 @@ final class AggregateFunctions {
                             SqlState.PROGRAM_LIMIT_EXCEEDED,
                             "result of string_agg exceeds " + Limits.MAX_MESSAGE_BYTES + " characters");
                 }
+                ValueMeter.reserveBytes(result.length());
             }
         }
         return result == null ? null : result.toString();

@@ -88,6 +88,7 @@ final class AggregateGroup {
             try {
                 row[index] = computeValue(outputs.get(index));
             } catch (SqlException e) {
+                e.throwIfAbort();
                 if (isStoreFailure(outputs.get(index), e)) {
                     throw e;
                 }

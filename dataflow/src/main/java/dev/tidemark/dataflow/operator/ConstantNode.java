@@ -52,6 +52,7 @@ record ConstantNode(Function<Execution, UpdateCursor> opener) implements Node {
         try {
             return (Row) Objects.requireNonNull(tuple.evaluate(Row.EMPTY, context));
         } catch (SqlException e) {
+            e.throwIfAbort();
             return ErrorRows.createPadded(Row.EMPTY, 0, width, e.getError());
         }
     }

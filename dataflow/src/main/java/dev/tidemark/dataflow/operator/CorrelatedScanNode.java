@@ -182,7 +182,8 @@ final class CorrelatedScanNode implements Node {
                 try {
                     ExpressionCompiler.evaluateAll(leftOperands, leftRow, execution.getContext());
                     return evaluator.evaluate(leftRow, execution.getContext());
-                } catch (SqlException _) {
+                } catch (SqlException e) {
+                    e.throwIfAbort();
                     // The join reports this error for each pair that reaches it, which may be any.
                     return KeyCondition.ALL;
                 }

@@ -2,6 +2,7 @@ package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
@@ -183,10 +184,9 @@ public final class Execution implements AutoCloseable {
     private void synchronizeWithPool() {
         long changeBytes = reservedBytes - pooledBytes;
         if (changeBytes > 0 && reservedBytes > limits.maxStatementBytes()) {
-            throw SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
+            throw SqlException.createAbort(SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
                     .withDetail("The statement needs more than " + (limits.maxStatementBytes() >> 20) + " MiB.")
-                    .withHint("Select fewer rows.")
-                    .toException();
+                    .withHint("Select fewer rows."));
         }
         pooledBytes = reservedBytes;
         limits.memory().reserveBytes(changeBytes);

@@ -28,6 +28,7 @@ final class FilterNode extends LinearNode {
                     output.add(update);
                 }
             } catch (SqlException e) {
+                e.throwIfAbort();
                 output.add(new Update(ErrorRows.create(update.row(), e.getError()), update.diff()));
             }
         });

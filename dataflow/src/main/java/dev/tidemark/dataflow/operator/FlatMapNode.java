@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class FlatMapNode extends LinearNode {
     private final SetFunction function;
     private final Evaluator[] arguments;
+    private final int[] computedArgumentIndexes;
     private final boolean withOrdinality;
     private final int inputWidth;
     private final int width;
@@ -49,6 +50,9 @@ final class FlatMapNode extends LinearNode {
                         : LinearPlan.createColumns(plan.types()));
         function = SetFunctions.getFunction(plan.function());
         arguments = ExpressionCompiler.compileAll(plan.arguments());
+        computedArgumentIndexes = IntStream.range(0, arguments.length)
+                .filter(index -> Expressions.findColumn(plan.arguments().get(index)) < 0)
+                .toArray();
         withOrdinality = plan.withOrdinality();
         inputWidth = plan.input().types().size();
         width = plan.types().size();
@@ -70,8 +74,17 @@ final class FlatMapNode extends LinearNode {
                 updates::close);
     }
 
-    private Iterator<Row> generateRows(Row row, StatementContext context) {
-        return function.generateRows(Row.of(ExpressionCompiler.evaluateAll(arguments, row, context)));
+    private Row evaluateArguments(Row row, StatementContext context) {
+        return Row.of(ExpressionCompiler.evaluateAll(arguments, row, context));
+    }
+
+    /** Returns the size of the arguments that no input batch counts. */
+    private long measureComputedArguments(Row values) {
+        long byteCount = 0;
+        for (int index : computedArgumentIndexes) {
+            byteCount += Row.estimateValueBytes(values.get(index));
+        }
+        return byteCount;
     }
 
     private Row catchError(Row errorRow) {
@@ -94,20 +107,27 @@ final class FlatMapNode extends LinearNode {
                     .mapToObj(column -> outputColumns.get(column) ? row.get(column) : null)
                     .toArray());
             private long position;
+            private long argumentBytes;
 
             @Override
             protected @Nullable Update computeNext() {
                 cancellation.throwIfCancelled();
                 try {
                     if (generated == null) {
-                        generated = ValueMeter.evaluate(FlatMapNode.this::generateRows, row, execution.getContext());
+                        Row values =
+                                ValueMeter.evaluate(FlatMapNode.this::evaluateArguments, row, execution.getContext());
+                        argumentBytes = measureComputedArguments(values);
+                        execution.reserveBytes(argumentBytes);
+                        generated = function.generateRows(values);
                     }
                     if (!generated.hasNext()) {
+                        execution.reserveBytes(-argumentBytes);
                         return endOfData();
                     }
                     Row output = inputWidth == 0 ? generated.next() : prefix.concat(generated.next());
                     return new Update(withOrdinality ? output.concat(Row.of(++position)) : output, update.diff());
                 } catch (SqlException e) {
+                    e.throwIfAbort();
                     generated = Collections.emptyIterator();
                     return new Update(
                             catchError(ErrorRows.createPadded(row, inputWidth, width, e.getError())), update.diff());

@@ -140,6 +140,7 @@ final class JoinMatcher {
                     }
                 }
             } catch (SqlException e) {
+                e.throwIfAbort();
                 addError(left, right, e.getError(), output);
             }
         }
@@ -186,7 +187,8 @@ final class JoinMatcher {
     private boolean isMatch(Row left, Row right, StatementContext context) {
         try {
             return !rightKeys.isError(right) && (residual == null || residual.isTrue(left.concat(right), context));
-        } catch (SqlException _) {
+        } catch (SqlException e) {
+            e.throwIfAbort();
             return false;
         }
     }

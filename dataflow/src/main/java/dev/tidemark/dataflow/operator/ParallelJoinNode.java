@@ -209,7 +209,11 @@ record ParallelJoinNode(Node input, Accumulation accumulation, boolean isResumab
 
         private boolean tryStartHelper() {
             try {
-                execution.getLimits().executors().joinHelpers().execute(this::runHelper);
+                execution
+                        .getLimits()
+                        .executors()
+                        .joinHelpers()
+                        .execute(() -> execution.getLimits().memory().run(this::runHelper));
                 return true;
             } catch (RejectedExecutionException _) {
                 return false;

@@ -41,6 +41,7 @@ final class ProjectNode extends LinearNode {
         try {
             return (Row) Objects.requireNonNull(projection.evaluate(row, context));
         } catch (SqlException e) {
+            e.throwIfAbort();
             return ErrorRows.project(row, sourceColumns, e.getError());
         }
     }

@@ -94,7 +94,8 @@ final class RangeMatcher {
             ExpressionCompiler.evaluateAll(leftOperands, left, context);
             ranges.forEach(range -> addKeys(range, left, context, keys.get(range.position())));
             return keys;
-        } catch (SqlException _) {
+        } catch (SqlException e) {
+            e.throwIfAbort();
             // The join reports this error for each pair that reaches it, which may be any.
             return null;
         }

@@ -210,6 +210,7 @@ public final class Accumulator {
         try {
             return evaluator.evaluate(row, StatementContext.EMPTY);
         } catch (SqlException e) {
+            e.throwIfAbort();
             if (rowError == null) {
                 rowError = e.getError();
             }

@@ -35,7 +35,8 @@ public final class RowSelector {
     public boolean matchesFilter(Row row) {
         try {
             return filter == null || filter.isTrue(row, StatementContext.EMPTY);
-        } catch (SqlException _) {
+        } catch (SqlException e) {
+            e.throwIfAbort();
             return true;
         }
     }

@@ -61,7 +61,8 @@ public final class TopRowBuffer {
             sortKey = projection == null
                     ? row
                     : (Row) Objects.requireNonNull(projection.evaluate(row, StatementContext.EMPTY));
-        } catch (SqlException _) {
+        } catch (SqlException e) {
+            e.throwIfAbort();
             return false;
         }
         if (limit > 0 && (cutoffKey == null || order.compare(sortKey, cutoffKey) < 0)) {

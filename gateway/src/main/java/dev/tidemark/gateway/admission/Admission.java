@@ -15,7 +15,7 @@ import io.micrometer.core.instrument.Tags;
  * @param tableFreeQueries the queries that read no table, so that operators can read system views under overload
  * @param streams the COPY and SUBSCRIBE statements that run for as long as their client sends or reads
  * @param memory what sessions, planning and statements count their bytes in
- * @param maxWaitMillis the longest wait for a permit, or for the memory of a message or of planning
+ * @param maxWaitMillis the timeout of a wait for a permit or for the memory of a message. Large work has a multiple of it.
  */
 public record Admission(
         CapacityPool pointStatements,
@@ -33,8 +33,8 @@ public record Admission(
     private static final int MAX_RUNNING_STREAMS = 256;
     private static final long MAX_WAIT_MILLIS = 5_000;
 
-    /** A large result waits while it holds the permit that it started with, so it gives up sooner. */
-    private static final int LARGE_RESULT_WAIT_DIVISOR = 10;
+    /** Large statements free their permits and memory less often. */
+    private static final int LARGE_WORK_WAIT_FACTOR = 6;
 
     /** Scans may fill half of the pool with a page from each of 12 partitions before they wait for memory. */
     private static final long SCAN_BYTES = 13 << 20;
@@ -46,18 +46,25 @@ public record Admission(
 
     public static Admission create(int maxStatementCount, MemoryPool memory, long maxWaitMillis, MeterRegistry meters) {
         int scanCount = Math.clamp(memory.getCapacityBytes() / SCAN_BYTES, 1, MAX_RUNNING_STATEMENTS);
+        long largeWaitMillis = LARGE_WORK_WAIT_FACTOR * maxWaitMillis;
         Tags tags = Tags.of("resource", "memory bytes");
         meters.gauge("tidemark.gateway.admission.used", tags, memory, MemoryPool::getUsedBytes);
         meters.gauge("tidemark.gateway.admission.waiting", tags, memory, MemoryPool::getWaiterCount);
         meters.more().counter("tidemark.gateway.admission.refusals", tags, memory, MemoryPool::getRefusalCount);
         return new Admission(
-                new CapacityPool("concurrent point statements", maxStatementCount, maxWaitMillis, meters),
-                new CapacityPool("concurrent statements", maxStatementCount, maxWaitMillis, meters),
-                new CapacityPool("concurrent scans", scanCount, maxWaitMillis, meters),
-                new CapacityPool("open large results", scanCount, maxWaitMillis / LARGE_RESULT_WAIT_DIVISOR, meters),
-                new CapacityPool("concurrent queries without tables", MAX_TABLE_FREE_QUERIES, maxWaitMillis, meters),
-                new CapacityPool("concurrent streams", MAX_RUNNING_STREAMS, maxWaitMillis, meters),
+                new CapacityPool("concurrent point statements", maxStatementCount, maxWaitMillis, true, meters),
+                new CapacityPool("concurrent statements", maxStatementCount, largeWaitMillis, false, meters),
+                new CapacityPool("concurrent scans", scanCount, largeWaitMillis, false, meters),
+                new CapacityPool("open large results", scanCount, maxWaitMillis, false, meters),
+                new CapacityPool(
+                        "concurrent queries without tables", MAX_TABLE_FREE_QUERIES, maxWaitMillis, true, meters),
+                new CapacityPool("concurrent streams", MAX_RUNNING_STREAMS, maxWaitMillis, false, meters),
                 memory,
                 maxWaitMillis);
+    }
+
+    /** Returns how long a statement waits for memory while no other waiter gets any. */
+    public long getLargeWorkWaitMillis() {
+        return LARGE_WORK_WAIT_FACTOR * maxWaitMillis;
     }
 }

@@ -23,11 +23,16 @@ public final class CapacityPool {
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private final AtomicInteger pendingGrantCount = new AtomicInteger();
     private final Counter refusals;
+    private final boolean isForSmallStatements;
+    private volatile long lastGrantNanos = System.nanoTime();
 
     /** {@code granted} completes with true if the units were taken for the waiter, and with false if it gave up. */
     private record Waiter(int count, CompletableFuture<Boolean> granted) {}
 
-    public CapacityPool(String resourceName, int capacity, long maxWaitMillis, MeterRegistry meters) {
+    /** @param isForSmallStatements whether {@code maxWaitMillis} bounds a whole wait. Otherwise it starts again whenever the queue advances. */
+    public CapacityPool(
+            String resourceName, int capacity, long maxWaitMillis, boolean isForSmallStatements, MeterRegistry meters) {
+        this.isForSmallStatements = isForSmallStatements;
         this.resourceName = resourceName;
         this.capacity = capacity;
         this.maxWaitMillis = maxWaitMillis;
@@ -43,6 +48,14 @@ public final class CapacityPool {
 
     public int getCapacity() {
         return capacity;
+    }
+
+    boolean isForSmallStatements() {
+        return isForSmallStatements;
+    }
+
+    boolean hasWaiters() {
+        return !waiters.isEmpty();
     }
 
     /** Blocks until {@code count} units are free, or throws 53000 after the maximum wait. */
@@ -71,12 +84,17 @@ public final class CapacityPool {
     }
 
     private boolean waitForUnits(int count, Cancellation cancellation) {
-        CompletableFuture<Boolean> granted =
-                new CompletableFuture<Boolean>().completeOnTimeout(false, maxWaitMillis, TimeUnit.MILLISECONDS);
+        CompletableFuture<Boolean> granted = new CompletableFuture<>();
         waiters.add(new Waiter(count, granted));
         grantUnits();
         try {
-            return cancellation.await(granted);
+            for (long waitMillis = maxWaitMillis;
+                    waitMillis > 0 && !granted.isDone();
+                    waitMillis = getExtensionMillis()) {
+                cancellation.await(granted.copy().completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS));
+            }
+            granted.complete(false);
+            return granted.join();
         } catch (SqlException e) {
             granted.complete(false);
             if (granted.join()) {
@@ -87,6 +105,12 @@ public final class CapacityPool {
             // A waiter that gives up may have been in front of smaller requests.
             grantUnits();
         }
+    }
+
+    private long getExtensionMillis() {
+        return isForSmallStatements
+                ? 0
+                : maxWaitMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastGrantNanos);
     }
 
     /** One thread grants on behalf of all callers. With a lock they would form a convoy, each waiting to be rescheduled. */
@@ -104,6 +128,7 @@ public final class CapacityPool {
                 if (!permits.tryAcquire(first.count())) {
                     return;
                 }
+                lastGrantNanos = System.nanoTime();
                 if (!first.granted().complete(true)) {
                     permits.release(first.count());
                 }

@@ -7,8 +7,8 @@ import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
 
 /**
- * The memory of one session outside its transactions: the connection, large messages, queued statements, prepared statements,
- * portals and rows that wait for the client. It keeps some slack, so that a steady session touches no shared state. For one
+ * The memory of one session outside its {@link WorkAccount}: the connection, large messages, queued statements, prepared statements,
+ * portals and cursors. It keeps some slack, so that a steady session touches no shared state. For one
  * thread at a time.
  */
 public final class MemoryAccount {

@@ -63,7 +63,7 @@ final class RecentChanges {
     }
 
     RecentChanges(MemoryPool pool) {
-        this.memory = pool.openContext(Cancellation::new, 0);
+        this.memory = pool.openNonBlockingContext();
         this.maxWindowBytes = pool.getCapacityBytes() / MEMORY_DIVISOR;
     }
 

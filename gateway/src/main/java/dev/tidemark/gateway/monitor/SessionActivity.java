@@ -185,7 +185,7 @@ public final class SessionActivity {
     }
 
     /** Cancels the running statement and ends the session with {@code reason}. */
-    void terminate(SqlError reason) {
+    public void terminate(SqlError reason) {
         terminationReason = reason;
         cancel(cancellation, reason);
         connection.closeAfterTimeout();

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.session;
 
 import dev.tidemark.core.SqlError;
 import dev.tidemark.gateway.admission.MemoryAccount;
+import dev.tidemark.gateway.admission.WorkAccount;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.settings.SessionSettings;
@@ -34,9 +35,11 @@ public final class ConnectionTask implements Runnable {
                     .registerConnection(
                             connection, services.coordinator().getOutcomes().getKnownTimestamp());
             SessionSettings settings = new Handshake(services, reader, writer, activity).run();
-            try (Session session = new Session(services, reader, writer, memory, activity, settings)) {
+            try (WorkAccount work = new WorkAccount(services.admission(), activity::getCancellation);
+                    Session session = new Session(services, reader, writer, memory, work, activity, settings)) {
+                connection.setOutputWaiter(new StalledClientPolicy(work, activity));
                 ScopedValue.where(Sleep.SESSION_CANCELLATION, activity::getCancellation)
-                        .run(session::run);
+                        .run(() -> work.getMemory().run(session::run));
             }
         } catch (ConnectionClosedException e) {
             sendFatalError(writer, e.getFatalError());

@@ -3,7 +3,6 @@ package dev.tidemark.gateway.session;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.gateway.wire.MessageWriter;
-import dev.tidemark.sql.value.ValueMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,6 +20,7 @@ final class ParallelRowWriter {
 
     private final Executor executor;
     private final MessageWriter writer;
+    private final Consumer<Row> largeRowEncoder;
     private final Function<MessageWriter, Consumer<Row>> encoderFactory;
     private final Cancellation cancellation;
     private final Deque<CompletableFuture<byte[]>> pendingChunks = new ArrayDeque<>();
@@ -30,11 +30,13 @@ final class ParallelRowWriter {
     /** {@code encoderFactory} returns a function that writes the message of a row. Any thread may call it. */
     ParallelRowWriter(
             MessageWriter writer,
+            Consumer<Row> largeRowEncoder,
             Function<MessageWriter, Consumer<Row>> encoderFactory,
             Executor executor,
             Cancellation cancellation) {
         this.executor = executor;
         this.writer = writer;
+        this.largeRowEncoder = largeRowEncoder;
         this.encoderFactory = encoderFactory;
         this.cancellation = cancellation;
     }
@@ -44,7 +46,7 @@ final class ParallelRowWriter {
         long sizeBytes = row.estimateHeapBytes();
         if (sizeBytes >= CHUNK_BYTES) {
             finish();
-            ValueMeter.encodeRow(row, encoderFactory.apply(writer));
+            largeRowEncoder.accept(row);
             writer.getOutput().flushIfFull(cancellation);
             return;
         }

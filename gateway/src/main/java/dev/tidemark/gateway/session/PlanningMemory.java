@@ -52,8 +52,7 @@ final class PlanningMemory {
                     "planning the statement needs about %d bytes, but the gateway's limit is %d"
                             .formatted(estimate.peakBytes(), maxBytes));
         }
-        try (MemoryContext memory = pool.openContext(
-                resources.activity()::getCancellation, resources.admission().maxWaitMillis())) {
+        try (MemoryContext memory = resources.work().getMemory().createChild()) {
             memory.acquireBytes(estimate.peakBytes());
             return work.get();
         }

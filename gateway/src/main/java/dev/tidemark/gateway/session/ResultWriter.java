@@ -22,7 +22,6 @@ import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
 import dev.tidemark.sql.value.ValueFormats;
-import dev.tidemark.sql.value.ValueMeter;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
@@ -45,7 +44,7 @@ final class ResultWriter {
 
     ResultWriter(SessionResources resources) {
         this.writer = resources.writer();
-        this.memory = resources.memory().getContext();
+        this.memory = resources.work().getMemory();
         this.encoders = resources.coordinator().getResources().executors().compute();
         this.output = writer.getOutput();
         this.activity = resources.activity();
@@ -158,7 +157,8 @@ final class ResultWriter {
                 output.flush(cancellation);
             }
         };
-        Consumer<Row> encoder = encoderFactory.apply(writer);
+        Consumer<Row> encoder = LargeRowEncoder.wrap(
+                encoderFactory.apply(writer), portal.getPlan().getAction(), memory);
         ParallelRowWriter parallelWriter = null;
         long rowCount = 0;
         activity.setPhase(SessionActivity.Phase.SENDING, null);
@@ -166,12 +166,12 @@ final class ResultWriter {
                 (maxRowCount <= 0 || rowCount < maxRowCount) && (row = rows.readRow(beforeFetch)) != null;
                 rowCount++) {
             if (rowCount == MAX_SERIAL_ROW_COUNT && maxRowCount <= 0 && !isSubscription) {
-                parallelWriter = new ParallelRowWriter(writer, encoderFactory, encoders, cancellation);
+                parallelWriter = new ParallelRowWriter(writer, encoder, encoderFactory, encoders, cancellation);
             }
             if (parallelWriter != null) {
                 parallelWriter.writeRow(row);
             } else {
-                ValueMeter.encodeRow(row, encoder);
+                encoder.accept(row);
                 output.flushIfFull(cancellation);
             }
         }

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.session;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.admission.MemoryAccount;
+import dev.tidemark.gateway.admission.WorkAccount;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionRegistry;
@@ -31,6 +32,7 @@ final class Session implements AutoCloseable {
     private final MessageWriter writer;
     private final SessionActivity activity;
     private final SessionSettings settings;
+    private final WorkAccount work;
     private final TransactionMachine machine;
     private final StatementStore store;
     private final QueryProtocol queries;
@@ -43,6 +45,7 @@ final class Session implements AutoCloseable {
             MessageReader reader,
             MessageWriter writer,
             MemoryAccount memory,
+            WorkAccount work,
             SessionActivity activity,
             SessionSettings settings) {
         this.services = services;
@@ -50,11 +53,13 @@ final class Session implements AutoCloseable {
         this.writer = writer;
         this.activity = activity;
         this.settings = settings;
+        this.work = work;
         AccessControl access = new AccessControl(services, activity);
         SessionResources resources = new SessionResources(
                 services.coordinator(),
                 services.admission(),
                 memory,
+                work,
                 settings,
                 activity,
                 writer,
@@ -174,6 +179,7 @@ final class Session implements AutoCloseable {
         machine.endPipeline();
         settings.endPipeline(inBlock, writer::writeParameterStatus);
         writer.writeReadyForQuery(machine.getStatus());
+        work.getMemory().releaseClaims();
         inPipeline = false;
         skippingToSync = false;
         SettingValues values = settings.getValues();

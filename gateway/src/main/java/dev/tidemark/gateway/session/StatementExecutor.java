@@ -6,7 +6,6 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
-import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
@@ -251,14 +250,14 @@ final class StatementExecutor {
                 subscribe.progress(),
                 evaluateTimestamp(subscribe.asOf(), context),
                 evaluateTimestamp(subscribe.upTo(), context));
-        CapacityPool streams = resources.admission().streams();
-        streams.acquire(1, resources.activity().getCancellation());
+        Runnable releasePermit =
+                resources.work().acquireStreamingPermit(resources.admission().streams());
         try {
             UpdateCursor rows = access.guardSubscription(Subscription.open(
                     resources.coordinator(), resources.activity().getCancellation(), request));
-            return new StatementResult(0, Cursors.withCloseAction(rows, () -> streams.release(1)));
+            return new StatementResult(0, Cursors.withCloseAction(rows, releasePermit));
         } catch (RuntimeException e) {
-            streams.release(1);
+            releasePermit.run();
             throw e;
         }
     }

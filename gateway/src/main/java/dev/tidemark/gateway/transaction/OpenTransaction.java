@@ -84,12 +84,7 @@ final class OpenTransaction {
             try {
                 UpdateCursor rows = transaction.executeQuery(statement, getCancellation());
                 return retainResult(new StatementResult(
-                        0,
-                        ReadAheadCursor.open(
-                                rows,
-                                resources.admission().largeResults(),
-                                resources.memory().getContext(),
-                                getCancellation())));
+                        0, ReadAheadCursor.open(rows, resources.admission().largeResults(), resources.work())));
             } finally {
                 reportReadTimestamp();
             }
@@ -225,13 +220,13 @@ final class OpenTransaction {
         SessionActivity activity = resources.activity();
 
         activity.setPhase(Phase.WAITING_FOR_ADMISSION, null);
-        pool.acquire(1, getCancellation());
         try {
-            getCancellation().throwIfCancelled();
-            activity.setPhase(phase, transaction);
-            return call.get();
+            return resources.work().runAdmitted(pool, () -> {
+                getCancellation().throwIfCancelled();
+                activity.setPhase(phase, transaction);
+                return call.get();
+            });
         } finally {
-            pool.release(1);
             activity.setPhase(Phase.PROCESSING, null);
         }
     }

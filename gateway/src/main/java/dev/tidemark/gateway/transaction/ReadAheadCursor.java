@@ -1,11 +1,11 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.CapacityPool;
+import dev.tidemark.gateway.admission.WorkAccount;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -19,21 +19,20 @@ final class ReadAheadCursor implements UpdateCursor {
 
     private final Queue<List<Update>> batches;
     private final UpdateCursor rest;
-    private final CapacityPool largeResults;
+    private final Runnable releasePermit;
     private final MemoryContext memory;
 
     private ReadAheadCursor(
-            Queue<List<Update>> batches, UpdateCursor rest, CapacityPool largeResults, MemoryContext memory) {
+            Queue<List<Update>> batches, UpdateCursor rest, Runnable releasePermit, MemoryContext memory) {
         this.memory = memory;
         this.batches = batches;
         this.rest = rest;
-        this.largeResults = largeResults;
+        this.releasePermit = releasePermit;
     }
 
     /** Takes ownership of {@code rows}, and returns a cursor over the same rows. */
-    static UpdateCursor open(
-            UpdateCursor rows, CapacityPool largeResults, MemoryContext parentMemory, Cancellation cancellation) {
-        MemoryContext memory = parentMemory.createChild();
+    static UpdateCursor open(UpdateCursor rows, CapacityPool largeResults, WorkAccount work) {
+        MemoryContext memory = work.getMemory().createChild();
         Queue<List<Update>> batches = new ArrayDeque<>(1);
         try {
             long sizeBytes = 0;
@@ -58,8 +57,7 @@ final class ReadAheadCursor implements UpdateCursor {
                     memory.addBytes(batchBytes);
                 }
             }
-            largeResults.acquire(1, cancellation);
-            return new ReadAheadCursor(batches, rows, largeResults, memory);
+            return new ReadAheadCursor(batches, rows, work.acquireStreamingPermit(largeResults), memory);
         } catch (RuntimeException e) {
             memory.close();
             rows.close();
@@ -79,7 +77,7 @@ final class ReadAheadCursor implements UpdateCursor {
     @Override
     public void close() {
         memory.close();
-        largeResults.release(1);
+        releasePermit.run();
         rest.close();
     }
 }

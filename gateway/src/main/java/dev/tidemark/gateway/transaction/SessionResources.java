@@ -4,6 +4,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.admission.MemoryAccount;
+import dev.tidemark.gateway.admission.WorkAccount;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
@@ -22,6 +23,7 @@ public record SessionResources(
         Coordinator coordinator,
         Admission admission,
         MemoryAccount memory,
+        WorkAccount work,
         SessionSettings settings,
         SessionActivity activity,
         MessageWriter writer,

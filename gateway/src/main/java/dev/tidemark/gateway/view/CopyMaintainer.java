@@ -79,8 +79,8 @@ final class CopyMaintainer implements AutoCloseable {
     /** Brings the copy toward the latest timestamp. It reads the progress anew, so it may follow any failure. */
     void advanceCopy() {
         limits = coordinator.getResources().openLimits(() -> cancellation);
-        try (MemoryContext _ = limits.memory()) {
-            advanceWithinLimits();
+        try (MemoryContext memory = limits.memory()) {
+            memory.run(this::advanceWithinLimits);
         }
     }
 

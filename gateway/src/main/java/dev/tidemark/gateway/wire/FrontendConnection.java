@@ -52,6 +52,15 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
     private volatile boolean closed;
     private volatile boolean readingSuspended;
 
+    /** Confined to the thread of the session. */
+    private OutputWaiter outputWaiter = (sent, _, cancellation) -> cancellation.await(sent);
+
+    /** Decides how long a session waits for a client that is behind. */
+    public interface OutputWaiter {
+        /** Blocks until {@code sent} completes, which it also does when the connection closes. */
+        void awaitOutput(CompletableFuture<Boolean> sent, long unsentBytes, Cancellation cancellation);
+    }
+
     /** The input that waits for the session counts in {@code memory}, which the connection closes. */
     public FrontendConnection(Channel channel, MemoryContext memory) {
         this.channel = channel;
@@ -147,6 +156,10 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
         LockSupport.unpark(waitingThread);
     }
 
+    public void setOutputWaiter(OutputWaiter waiter) {
+        outputWaiter = waiter;
+    }
+
     ByteBuf allocateBuffer(int initialBytes) {
         return channel.alloc().ioBuffer(initialBytes);
     }
@@ -160,7 +173,7 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
         if (!channel.isWritable() && !closed) {
             CompletableFuture<Boolean> sent = new CompletableFuture<>();
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(result -> sent.complete(result.isSuccess()));
-            cancellation.await(sent);
+            outputWaiter.awaitOutput(sent, channel.bytesBeforeWritable(), cancellation);
         }
     }
 

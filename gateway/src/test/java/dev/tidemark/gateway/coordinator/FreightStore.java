@@ -2,7 +2,6 @@ package dev.tidemark.gateway.coordinator;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
@@ -11,6 +10,8 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
@@ -79,7 +80,7 @@ final class FreightStore {
         if (request.afterTimestamp() != null) {
             listRows(table, request.spec(), request.afterTimestamp()).forEach(row -> consumer.accept(row, -1));
         }
-        return new WorkerProtocol.Rows(Updates.consolidate(updates), List.of(), List.of(), updates.size());
+        return new WorkerProtocol.Rows(Cursors.consolidate(updates), List.of(), List.of(), updates.size());
     }
 
     private Stream<Row> listRows(TableDefinition table, ReadSpec spec, long timestamp) {

@@ -4,6 +4,7 @@ import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.QueryExecutors;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.gateway.Gateway;
@@ -75,14 +76,12 @@ final class Node implements AutoCloseable {
         });
         controller = new ControllerLink(config, transport);
         log = config.hasRole(Role.LOG) ? register(new LogRole(config, budget, directory, transport, registry)) : null;
-        worker = config.hasRole(Role.WORKER) ? register(openWorker(transport, budget)) : null;
+        QueryResources resources =
+                QueryResources.create(budget.statementBytes(), register(QueryExecutors.start(processorCount)));
+        worker = config.hasRole(Role.WORKER) ? register(openWorker(transport, budget, resources.memory())) : null;
         coordinator = config.hasRole(Role.GATEWAY)
                 ? register(new ClusterCoordinator(
-                        config.id(),
-                        QueryResources.create(budget.gatewayBytes(), register(QueryExecutors.start(processorCount))),
-                        transport,
-                        controller.getLeaderClient(),
-                        registry))
+                        config.id(), resources, transport, controller.getLeaderClient(), registry))
                 : null;
         startHeartbeats();
         if (coordinator != null) {
@@ -110,9 +109,13 @@ final class Node implements AutoCloseable {
         LOGGER.info("node {} stopped", config.id());
     }
 
-    private Worker openWorker(Transport transport, NodeBudget budget) throws IOException {
+    private Worker openWorker(Transport transport, NodeBudget budget, MemoryPool statementMemory) throws IOException {
         WorkerOptions options = new WorkerOptions(
-                directory.getWorkerDirectory(), config.id(), budget.workerBytes(), budget.processorCount());
+                directory.getWorkerDirectory(),
+                config.id(),
+                budget.workerBytes(),
+                statementMemory,
+                budget.processorCount());
         return Worker.open(
                 options, transport, new RemoteLogFeed(transport, controller::getLogReplicas, config.id()), registry);
     }

@@ -15,9 +15,10 @@ class NodeBudgetTest {
     void sharesLeaveASixthOfTheHeapAndGoOnlyToTheRolesOfTheNode(long heapBytes) {
         for (Set<Role> roles : Sets.powerSet(EnumSet.allOf(Role.class))) {
             NodeBudget budget = NodeBudget.divide(heapBytes, 4, roles);
-            assertThat(budget.gatewayBytes() + budget.workerBytes() + budget.logBytes() + budget.sequencerBytes())
+            assertThat(budget.statementBytes() + budget.workerBytes() + budget.logBytes() + budget.sequencerBytes())
                     .isLessThanOrEqualTo(heapBytes / 6 * 5);
-            assertThat(budget.gatewayBytes() > 0).isEqualTo(roles.contains(Role.GATEWAY));
+            assertThat(budget.statementBytes() > 0)
+                    .isEqualTo(roles.contains(Role.GATEWAY) || roles.contains(Role.WORKER));
             assertThat(budget.workerBytes() > 0).isEqualTo(roles.contains(Role.WORKER));
             assertThat(budget.logBytes() > 0).isEqualTo(roles.contains(Role.LOG));
         }

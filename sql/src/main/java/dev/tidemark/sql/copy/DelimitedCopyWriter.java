@@ -65,12 +65,12 @@ final class DelimitedCopyWriter implements CopyWriter {
     }
 
     private byte[] finishLine() {
-        byte[] bytes = line.append('\n').toString().getBytes(StandardCharsets.UTF_8);
+        String text = line.append('\n').toString();
         line.setLength(0);
         if (line.capacity() > MAX_RETAINED_CAPACITY) {
             line.trimToSize();
         }
-        return bytes;
+        return text.getBytes(StandardCharsets.UTF_8);
     }
 
     private void appendField(int column, @Nullable String text, boolean isQuotingForced) {

@@ -79,6 +79,7 @@ final class ConstantFolder {
         try {
             return new Expression.Constant(ExpressionCompiler.compile(node).evaluate(Row.EMPTY, context), node.type());
         } catch (SqlException e) {
+            e.throwIfAbort();
             return new Expression.Raise(e.getError(), null, node.type());
         }
     }

@@ -1,7 +1,5 @@
 package dev.tidemark.sql.expression;
 
-import dev.tidemark.core.Bytes;
-import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.TypeKind;
@@ -103,21 +101,16 @@ final class EvaluationCosts {
         return (long) ((double) size * (double) size / BYTE_PAIRS_PER_STEP);
     }
 
+    /** Returns the heap size of {@code value}, with the digits and the padding that only its text has. */
     private static long estimateBytes(@Nullable Object value) {
         return switch (value) {
-            case String text -> text.length();
-            case PaddedText padded -> padded.text().length() + (long) padded.spaceCount();
-            case Bytes bytes -> bytes.getLength();
-            case Jsonb json -> json.getText().length();
+            case PaddedText padded -> estimateBytes(padded.text()) + padded.spaceCount();
+            case Row row ->
+                Arrays.stream(row.getValues())
+                        .mapToLong(element -> BYTES_PER_STEP + estimateBytes(element))
+                        .sum();
             case BigDecimal number -> Math.max(number.precision(), Math.abs((long) number.scale()));
-            case Row row -> {
-                long byteCount = 0;
-                for (Object element : row.getValues()) {
-                    byteCount += BYTES_PER_STEP + estimateBytes(element);
-                }
-                yield byteCount;
-            }
-            case null, default -> 0;
+            case null, default -> Row.estimateValueBytes(value) - Row.estimateValueBytes(null);
         };
     }
 }

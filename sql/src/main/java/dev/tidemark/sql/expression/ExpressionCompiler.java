@@ -104,9 +104,27 @@ public final class ExpressionCompiler {
         Evaluator[] arguments = compileAll(call.arguments());
         if (WorkBudget.isActive()) {
             EvaluationCosts.meterArguments(call, arguments);
+        } else if (handlesLargeValues(call)) {
+            Arrays.setAll(arguments, index -> announceCopy(call.arguments().get(index), arguments[index]));
         }
         Evaluator intrinsic = Intrinsics.compileCall(call, arguments);
         return intrinsic != null ? intrinsic : FunctionRegistry.compileCall(call, arguments);
+    }
+
+    /** A function may copy its argument. A computed argument has room for that already, unlike a column or a parameter. */
+    private static Evaluator announceCopy(Expression argument, Evaluator evaluator) {
+        if (!EvaluationCosts.hasVariableLength(argument)
+                || argument instanceof Expression.Constant
+                || computesLargeValue(argument)) {
+            return evaluator;
+        }
+        return (row, context) -> {
+            Object value = evaluator.evaluate(row, context);
+            if (!(value instanceof Row)) {
+                ValueMeter.reserveBytes(Row.estimateValueBytes(value));
+            }
+            return value;
+        };
     }
 
     /** {@code absorbing} is the operand value that decides the result: false for AND, true for OR. */

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.function;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Values;
@@ -9,6 +10,7 @@ import dev.tidemark.sql.value.ValueFormats;
 import dev.tidemark.sql.value.ValueMeter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -70,25 +72,29 @@ final class ArrayFunctions {
         registry.defineNullable(
                 "string_to_array(text,text):_text",
                 arguments -> arguments.getNullable(0) instanceof String text
-                        ? splitText(text, (String) arguments.getNullable(1))
+                        ? collectElements(splitText(text, (String) arguments.getNullable(1)))
                         : null);
     }
 
-    /** Splits into characters if {@code delimiter} is null. */
-    static Row splitText(String text, @Nullable String delimiter) {
+    /** Splits lazily, and into characters if {@code delimiter} is null. */
+    static Iterator<String> splitText(String text, @Nullable String delimiter) {
         if (text.isEmpty() || delimiter == null) {
-            ValueMeter.reserveElements(text.length());
-            return Row.of(text.codePoints().mapToObj(Character::toString).toArray());
+            return Iterators.transform(text.codePoints().iterator(), Character::toString);
         }
-        if (delimiter.isEmpty()) {
-            return Row.of(text);
+        return delimiter.isEmpty()
+                ? Iterators.singletonIterator(text)
+                : Splitter.on(delimiter).split(text).iterator();
+    }
+
+    static Row collectElements(Iterator<String> parts) {
+        List<String> elements = new ArrayList<>();
+        long characterCount = 0;
+        while (parts.hasNext()) {
+            elements.add(parts.next());
+            characterCount += elements.getLast().length();
+            ValueMeter.reserveElements(elements.size(), characterCount);
         }
-        List<String> parts = new ArrayList<>();
-        for (String part : Splitter.on(delimiter).split(text)) {
-            parts.add(part);
-            ValueMeter.reserveElements(parts.size());
-        }
-        return Row.of(parts.toArray());
+        return Row.of(elements.toArray());
     }
 
     private static Row concatenateArrays(@Nullable Object left, @Nullable Object right) {

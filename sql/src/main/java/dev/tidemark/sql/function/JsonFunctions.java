@@ -10,6 +10,7 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.value.DateTimeFormats;
 import dev.tidemark.sql.value.Json;
+import dev.tidemark.sql.value.JsonSlices;
 import dev.tidemark.sql.value.JsonText;
 import dev.tidemark.sql.value.ValueErrors;
 import dev.tidemark.sql.value.ValueFormats;
@@ -64,8 +65,11 @@ final class JsonFunctions {
             registry.define(
                     "%1$s_typeof(%1$s):text".formatted(type),
                     (Object document) -> Json.getTypeName(parseValue(document)));
-            registry.define("%1$s_array_length(%1$s):int4".formatted(type), (Object document) ->
-                    (long) getElements(document).size());
+            registry.define(
+                    "%1$s_array_length(%1$s):int4".formatted(type),
+                    (Object document) -> JsonSlices.streamElements(
+                                    document instanceof Jsonb jsonb ? jsonb.getText() : (String) document)
+                            .count());
             defineConstructors(registry, type);
         }
         defineModifiers(registry);
@@ -145,14 +149,14 @@ final class JsonFunctions {
                 type + "_build_object(any...,$zone):" + type, arguments -> createValue(buildObject(arguments), type));
     }
 
-    static List<Json> getElements(Object document) {
+    private static List<Json> getElements(Object document) {
         if (parseValue(document) instanceof Json.Array array) {
             return array.elements();
         }
         throw ValueErrors.createInvalidArgument("the jsonb value is not an array");
     }
 
-    static Map<String, Json> getMembers(Object document) {
+    private static Map<String, Json> getMembers(Object document) {
         if (parseValue(document) instanceof Json.Mapping mapping) {
             return mapping.members();
         }

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.function;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.re2j.Matcher;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -7,12 +8,13 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueMeter;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operators and functions that match text against LIKE patterns and regular expressions. */
@@ -69,16 +71,15 @@ final class PatternFunctions {
                                 arguments.getText(0),
                                 arguments.getText(1),
                                 RegularExpressions.checkNotGlobal(arguments.getOrDefault(2, "")))
-                        .stream()
                         .findFirst()
                         .orElse(null));
         registry.defineWithOptional(
                 "regexp_split_to_array(text,text%s):_text",
                 optionalText,
-                arguments -> splitText(
+                arguments -> ArrayFunctions.collectElements(splitText(
                         arguments.getText(0),
                         arguments.getText(1),
-                        RegularExpressions.checkNotGlobal(arguments.getOrDefault(2, ""))));
+                        RegularExpressions.checkNotGlobal(arguments.getOrDefault(2, "")))));
         registry.defineWithOptional(
                 "regexp_replace(text,text,text%s):text",
                 optionalText,
@@ -97,7 +98,7 @@ final class PatternFunctions {
         });
         registry.define(
                 "substring(text,text):text",
-                (String text, String pattern) -> findMatches(text, pattern, "").stream()
+                (String text, String pattern) -> findMatches(text, pattern, "")
                         .findFirst()
                         .map(groups -> groups.get(0))
                         .orElse(null));
@@ -139,35 +140,44 @@ final class PatternFunctions {
     }
 
     /** Returns the groups of the first match, or of every match with flag {@code g}. A pattern without groups counts as one group. */
-    static List<Row> findMatches(String text, String pattern, String flags) {
+    static Stream<Row> findMatches(String text, String pattern, String flags) {
         Matcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
-        List<Row> matches = new ArrayList<>();
-        long matchBytes = 0;
-        while ((matches.isEmpty() || flags.contains("g")) && findNext(matcher, text)) {
-            RegularExpressions.checkGroups(matcher, pattern, flags);
-            matches.add(Row.of(IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
-                    .mapToObj(matcher::group)
-                    .toArray()));
-            matchBytes += matches.getLast().estimateHeapBytes();
-            ValueMeter.reserveBytes(matchBytes);
-        }
-        return matches;
+        return Stream.generate(() -> matcher)
+                .limit(flags.contains("g") ? Long.MAX_VALUE : 1)
+                .takeWhile(_ -> findNext(matcher, text))
+                .map(_ -> {
+                    RegularExpressions.checkGroups(matcher, pattern, flags);
+                    // Nested groups copy the same characters.
+                    ValueMeter.reserveBytes((long) matcher.groupCount() * (matcher.end() - matcher.start()));
+                    return Row.of(IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
+                            .mapToObj(matcher::group)
+                            .toArray());
+                });
     }
 
-    /** Ignores an empty match at either end of {@code text} or directly after another match. */
-    static Row splitText(String text, String pattern, String flags) {
+    /** Splits lazily. It ignores an empty match at either end of {@code text} or directly after another match. */
+    static Iterator<String> splitText(String text, String pattern, String flags) {
         Matcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
-        List<String> parts = new ArrayList<>();
-        int start = 0;
-        while (findNext(matcher, text)) {
-            if (matcher.end() > start && matcher.start() < text.length()) {
-                parts.add(text.substring(start, matcher.start()));
-                ValueMeter.reserveElements(parts.size());
-                start = matcher.end();
+        return new AbstractIterator<>() {
+            private int start;
+            private boolean hasEnded;
+
+            @Override
+            protected @Nullable String computeNext() {
+                if (hasEnded) {
+                    return endOfData();
+                }
+                while (findNext(matcher, text)) {
+                    if (matcher.end() > start && matcher.start() < text.length()) {
+                        String part = text.substring(start, matcher.start());
+                        start = matcher.end();
+                        return part;
+                    }
+                }
+                hasEnded = true;
+                return text.substring(start);
             }
-        }
-        parts.add(text.substring(start));
-        return Row.of(parts.toArray());
+        };
     }
 
     /** After an empty match, the matcher advances by one UTF-16 unit, so a match within a surrogate pair is skipped. */

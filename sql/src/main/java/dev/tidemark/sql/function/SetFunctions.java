@@ -2,13 +2,15 @@ package dev.tidemark.sql.function;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import dev.tidemark.core.Interval;
+import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.value.DateTimes;
 import dev.tidemark.sql.value.Intervals;
-import dev.tidemark.sql.value.JsonText;
+import dev.tidemark.sql.value.JsonSlices;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TimeZones;
 import dev.tidemark.sql.value.ValueErrors;
@@ -63,44 +65,41 @@ public final class SetFunctions {
         OVERLOADS.addOverload(
                 "string_to_table(text,text):text",
                 arguments -> arguments.get(0) instanceof String text
-                        ? expandArray(ArrayFunctions.splitText(text, (String) arguments.get(1)))
-                                .iterator()
+                        ? Iterators.transform(ArrayFunctions.splitText(text, (String) arguments.get(1)), Row::of)
                         : Collections.emptyIterator());
         defineOverload(
                 "regexp_split_to_table(text,text):text",
-                arguments ->
-                        expandArray(PatternFunctions.splitText(getValue(arguments, 0), getValue(arguments, 1), "")));
+                arguments -> Streams.stream(
+                                PatternFunctions.splitText(getValue(arguments, 0), getValue(arguments, 1), ""))
+                        .map(Row::of));
         defineOverload(
                 "regexp_matches(text,text):_text",
-                arguments -> PatternFunctions.findMatches(getValue(arguments, 0), getValue(arguments, 1), "").stream()
+                arguments -> PatternFunctions.findMatches(getValue(arguments, 0), getValue(arguments, 1), "")
                         .map(Row::of));
         defineOverload(
                 "regexp_matches(text,text,text):_text",
-                arguments ->
-                        PatternFunctions.findMatches(
-                                        getValue(arguments, 0), getValue(arguments, 1), getValue(arguments, 2))
-                                .stream()
-                                .map(Row::of));
-        defineOverload(
-                "jsonb_array_elements(jsonb):value jsonb",
-                arguments -> JsonFunctions.getElements(getValue(arguments, 0)).stream()
-                        .map(element -> Row.of(JsonText.createJsonb(element))));
-        defineOverload(
-                "jsonb_array_elements_text(jsonb):value text",
-                arguments -> JsonFunctions.getElements(getValue(arguments, 0)).stream()
-                        .map(element -> Row.of(JsonText.formatUnquoted(element))));
-        defineOverload(
-                "jsonb_object_keys(jsonb):text",
-                arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).keySet().stream()
+                arguments -> PatternFunctions.findMatches(
+                                getValue(arguments, 0), getValue(arguments, 1), getValue(arguments, 2))
                         .map(Row::of));
         defineOverload(
+                "jsonb_array_elements(jsonb):value jsonb",
+                arguments ->
+                        JsonSlices.streamElements(getJsonText(arguments)).map(element -> Row.of(new Jsonb(element))));
+        defineOverload(
+                "jsonb_array_elements_text(jsonb):value text",
+                arguments -> JsonSlices.streamElements(getJsonText(arguments))
+                        .map(element -> Row.of(JsonSlices.unquote(element))));
+        defineOverload(
+                "jsonb_object_keys(jsonb):text",
+                arguments -> JsonSlices.streamMembers(getJsonText(arguments)).map(member -> Row.of(member.getKey())));
+        defineOverload(
                 "jsonb_each(jsonb):key text,value jsonb",
-                arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).entrySet().stream()
-                        .map(member -> Row.of(member.getKey(), JsonText.createJsonb(member.getValue()))));
+                arguments -> JsonSlices.streamMembers(getJsonText(arguments))
+                        .map(member -> Row.of(member.getKey(), new Jsonb(member.getValue()))));
         defineOverload(
                 "jsonb_each_text(jsonb):key text,value text",
-                arguments -> JsonFunctions.getMembers(getValue(arguments, 0)).entrySet().stream()
-                        .map(member -> Row.of(member.getKey(), JsonText.formatUnquoted(member.getValue()))));
+                arguments -> JsonSlices.streamMembers(getJsonText(arguments))
+                        .map(member -> Row.of(member.getKey(), JsonSlices.unquote(member.getValue()))));
     }
 
     private SetFunctions() {}
@@ -163,6 +162,11 @@ public final class SetFunctions {
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
     private static <T> T getValue(Row arguments, int index) {
         return (T) Objects.requireNonNull(arguments.get(index));
+    }
+
+    /** The text of a {@code jsonb} value is canonical, and so is each slice of it. */
+    private static String getJsonText(Row arguments) {
+        return SetFunctions.<Jsonb>getValue(arguments, 0).getText();
     }
 
     private static Stream<Row> expandArray(Row array) {

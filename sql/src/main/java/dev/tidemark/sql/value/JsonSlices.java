@@ -4,6 +4,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Extracts parts of a valid {@code json} value as they are written. */
@@ -25,6 +28,47 @@ public final class JsonSlices {
                 return null;
             }
             return index >= 0 ? findElement(parser, text, index) : findElementFromEnd(parser, text, index);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the elements of an array lazily, or throws 22023 for another value. */
+    public static Stream<String> streamElements(String text) {
+        return streamChildren(text, JsonToken.START_ARRAY, "an array").map(Map.Entry::getValue);
+    }
+
+    /** Returns the keys and values of an object lazily, or throws 22023 for another value. */
+    public static Stream<Map.Entry<String, String>> streamMembers(String text) {
+        return streamChildren(text, JsonToken.START_OBJECT, "an object");
+    }
+
+    /** The parser of a string holds no resource, so a stream that is abandoned need not close it. */
+    private static Stream<Map.Entry<String, String>> streamChildren(String text, JsonToken start, String typeName) {
+        try {
+            JsonParser parser = JsonText.FACTORY.createParser(text);
+            if (parser.nextToken() != start) {
+                throw ValueErrors.createInvalidArgument("the jsonb value is not " + typeName);
+            }
+            return Stream.iterate(readChild(parser, text), Objects::nonNull, _ -> readChild(parser, text));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the next member, or the next element with an empty key, or closes {@code parser} and returns null. */
+    private static Map.@Nullable Entry<String, String> readChild(JsonParser parser, String text) {
+        try {
+            if (parser.nextToken().isStructEnd()) {
+                parser.close();
+                return null;
+            }
+            String key = "";
+            if (parser.currentToken() == JsonToken.FIELD_NAME) {
+                key = parser.currentName();
+                parser.nextToken();
+            }
+            return Map.entry(key, readSlice(parser, text));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -44,7 +44,7 @@ public final class JsonText {
 
     public static Json parseJson(String text) {
         if (text.length() > MAX_UNMETERED_LENGTH) {
-            ValueMeter.reserveElements(ELEMENT_SEPARATORS.countIn(text));
+            ValueMeter.reserveElements(ELEMENT_SEPARATORS.countIn(text), text.length());
         }
         try (JsonParser parser = FACTORY.createParser(text)) {
             if (parser.nextToken() == null) {

@@ -1,53 +1,45 @@
 package dev.tidemark.sql.value;
 
-import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import dev.tidemark.core.WorkBudget;
-import java.util.concurrent.Semaphore;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.core.memory.MemoryPool;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the memory of the values that one thread holds while it evaluates an expression. Past {@link Limits#MAX_EVALUATION_BYTES}
- * the evaluation fails, which depends only on its inputs, so all replicas agree. Below that, evaluations of large values run
- * a few at a time, so their sum stays bounded however many threads there are.
+ * Counts the values that one thread holds while it evaluates an expression in its {@linkplain MemoryContext#getCurrent current
+ * memory context}, before they are allocated. An evaluation therefore waits for memory, or ends in an
+ * {@linkplain dev.tidemark.core.SqlException#createAbort abort}. Small values are not counted: their evaluation never blocks, so
+ * there is at most one for each platform thread.
  */
 public final class ValueMeter {
+    /** The size from which values are counted. */
+    public static final long LARGE_BYTES = MemoryPool.SMALL_BYTES;
+
     /** Functions need not announce a smaller allocation. */
     private static final int MIN_RESERVED_BYTES = 16 << 10;
 
-    /** A shared thread gives up before it computes a large value, and so before it would wait for a permit. */
+    /** A shared thread gives up before it computes a large value. */
     private static final int BYTES_PER_STEP = 8;
 
-    /** A value is copied as text, into a line and as bytes. */
-    private static final int ENCODING_COPY_COUNT = 3;
-
-    private static final long LARGE_BYTES = 1 << 20;
-    private static final long HUGE_BYTES = 16 << 20;
+    /** A builder takes up to twice the size of its value, and is then copied. */
+    private static final int TEMPORARY_COPY_COUNT = 2;
 
     /** The heap of one element of an array or of a parsed JSON document, besides its characters. */
     private static final int ELEMENT_BYTES = 64;
 
-    /** Only virtual threads take these permits, because the pools of platform threads are small. */
-    private static final Semaphore LARGE_PERMITS =
-            new Semaphore(Runtime.getRuntime().availableProcessors(), true);
-
-    /** Platform threads have a separate permit: one of them may be the carrier that a waiting virtual thread needs. */
-    private static final Semaphore VIRTUAL_HUGE_PERMIT = new Semaphore(1, true);
-
-    private static final Semaphore PLATFORM_HUGE_PERMIT = new Semaphore(1, true);
     private static final ThreadLocal<ValueMeter> CURRENT = ThreadLocal.withInitial(ValueMeter::new);
 
     private int depth;
 
-    /** The operands that the open evaluations have computed, and what the innermost has announced. */
+    /** The operands that the open evaluations have computed. */
     private long heldBytes;
 
-    private boolean holdsLargePermit;
-    private @Nullable Semaphore hugePermit;
+    /** The size of the values that the memory context has room for, and what it counts for them with their temporary copies. */
+    private long admittedBytes;
+
+    private long acquiredBytes;
 
     private ValueMeter() {}
 
@@ -59,30 +51,15 @@ public final class ValueMeter {
         try {
             R value = function.apply(first, second);
             meter.heldBytes = outerBytes + Row.estimateValueBytes(value);
-            meter.admitBytes(meter.heldBytes);
+            if (meter.depth > 1) {
+                meter.admitBytes(meter.heldBytes);
+            }
             return value;
         } finally {
             if (--meter.depth == 0) {
-                meter.reset();
+                meter.releaseBytes();
             }
         }
-    }
-
-    /** Passes {@code row} to {@code encoder}, which copies it and must not block. Large rows are copied a few at a time. */
-    public static void encodeRow(Row row, Consumer<Row> encoder) {
-        long rowBytes = row.estimateHeapBytes();
-        if (rowBytes < LARGE_BYTES) {
-            encoder.accept(row);
-            return;
-        }
-        evaluate(
-                (_, _) -> {
-                    reserveBytes(Math.min(ENCODING_COPY_COUNT * rowBytes, Limits.MAX_EVALUATION_BYTES));
-                    encoder.accept(row);
-                    return true;
-                },
-                row,
-                encoder);
     }
 
     /** Announces that the current function is about to allocate a value of {@code byteCount} bytes, or has grown one to that. */
@@ -91,45 +68,34 @@ public final class ValueMeter {
             WorkBudget.chargeActive(byteCount / BYTES_PER_STEP);
             ValueMeter meter = CURRENT.get();
             meter.admitBytes(meter.heldBytes + byteCount);
+            if (meter.depth == 0) {
+                meter.releaseBytes();
+            }
         }
     }
 
-    /** As {@link #reserveBytes}, for {@code elementCount} separate objects. */
-    public static void reserveElements(long elementCount) {
-        reserveBytes(elementCount * ELEMENT_BYTES);
+    /** As {@link #reserveBytes}, for {@code elementCount} separate objects with {@code characterCount} characters in all. */
+    public static void reserveElements(long elementCount, long characterCount) {
+        reserveBytes(elementCount * ELEMENT_BYTES + characterCount);
     }
 
-    /** Permits are taken in one order, and held only while the thread computes, so waiting for them cannot deadlock. */
+    /** Rounds up, so that a value that grows element by element seldom reaches the pool. */
     private void admitBytes(long byteCount) {
-        if (byteCount < LARGE_BYTES) {
-            return;
-        }
-        if (byteCount > Limits.MAX_EVALUATION_BYTES) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the values that are computed for one row exceed the limit of " + Limits.MAX_EVALUATION_BYTES
-                            + " bytes");
-        }
-        boolean isVirtual = Thread.currentThread().isVirtual();
-        if (depth > 0 && isVirtual && !holdsLargePermit) {
-            LARGE_PERMITS.acquireUninterruptibly();
-            holdsLargePermit = true;
-        }
-        if (depth > 0 && byteCount >= HUGE_BYTES && hugePermit == null) {
-            hugePermit = isVirtual ? VIRTUAL_HUGE_PERMIT : PLATFORM_HUGE_PERMIT;
-            hugePermit.acquireUninterruptibly();
+        if (byteCount >= LARGE_BYTES && byteCount > admittedBytes) {
+            long valueBytes = Math.ceilDiv(byteCount, LARGE_BYTES) * LARGE_BYTES;
+            long missingBytes = Math.max(0, valueBytes - acquiredBytes);
+            long spareBytes = (1 + TEMPORARY_COPY_COUNT) * valueBytes - acquiredBytes - missingBytes;
+            acquiredBytes += MemoryContext.getCurrent().acquireBytes(missingBytes, spareBytes);
+            admittedBytes = valueBytes;
         }
     }
 
-    private void reset() {
+    private void releaseBytes() {
         heldBytes = 0;
-        if (hugePermit != null) {
-            hugePermit.release();
-            hugePermit = null;
-        }
-        if (holdsLargePermit) {
-            LARGE_PERMITS.release();
-            holdsLargePermit = false;
+        if (admittedBytes != 0) {
+            MemoryContext.getCurrent().addBytes(-acquiredBytes);
+            acquiredBytes = 0;
+            admittedBytes = 0;
         }
     }
 }

@@ -103,25 +103,43 @@ class OverloadTest {
             for (AutoCloseable client : idleClients) {
                 client.close();
             }
+            assertThat(outcomeCounts)
+                    .as("large statements progress beside idle clients")
+                    .containsKey("update completed");
             assertThat(readLong(connection, "SELECT sum(version) FROM loads")).isEqualTo(updatedRowCount.get());
             assertThat(readLong(connection, "SELECT count(*) FROM archives")).isEqualTo(insertedRowCount.get());
         }
         runEachLoadAlone();
+        assertLargeValuesComplete();
         assertExcessiveValuesAreRefused();
+    }
+
+    /** Each needs nearly a third of the heap, or would if its function did not stream. */
+    private void assertLargeValuesComplete() throws SQLException {
+        try (Connection connection = cluster.connect(1)) {
+            for (String query : List.of(
+                    "SELECT cardinality(string_to_array(repeat('x', 4000000), NULL))",
+                    "SELECT max(cardinality(string_to_array(repeat(id::text, 4000000), NULL))) FROM docks WHERE id < 2",
+                    "SELECT count(*) * 2000 FROM (SELECT string_to_table(repeat('x,', 30000000), ',') LIMIT 2000) parts")) {
+                assertThat(readLong(connection, query)).as(query).isEqualTo(4_000_000);
+            }
+        }
     }
 
     private void assertExcessiveValuesAreRefused() throws SQLException {
         try (Connection connection = cluster.connect(1)) {
             for (String columns : List.of(
                     String.join(", ", Collections.nCopies(100, "repeat('x', 60000000)")),
-                    "to_jsonb(repeat(chr(1), 60000000))",
                     "string_to_array(repeat('x,', 30000000), ',')",
                     "('[' || repeat('1,', 30000000) || '1]')::jsonb")) {
                 assertThatThrownBy(() -> executeAll(connection, "SELECT " + columns))
                         .isInstanceOfSatisfying(
                                 SQLException.class,
-                                e -> assertThat(e.getSQLState()).isEqualTo("54000"));
+                                e -> assertThat(e.getSQLState()).isEqualTo("53200"));
             }
+            assertThatThrownBy(() -> executeAll(connection, "SELECT to_jsonb(repeat(chr(1), 60000000))"))
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("54000"));
         }
     }
 
@@ -183,6 +201,13 @@ class OverloadTest {
                         scale(20),
                         "SELECT id FROM docks WHERE length(repeat(id::text, 40000000)) > 0",
                         3),
+                createQueryLoad(
+                        "huge array",
+                        scale(10),
+                        "SELECT cardinality(string_to_array(repeat(id || ',', 1000000), ',')) FROM docks",
+                        3),
+                createQueryLoad(
+                        "huge group", scale(10), "SELECT max(length(upper(repeat(id::text, 20000000)))) FROM docks", 1),
                 createQueryLoad("collection", scale(10), "SELECT string_agg(body, '') FROM documents WHERE id <= 8", 1),
                 new Load(
                         "wide insert",

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.worker.store.MergePacer;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -32,13 +33,15 @@ public final class BackgroundPools implements AutoCloseable {
     final ExecutorService builds;
     final ExecutorService catchUps;
     final MergePacer mergePacer;
+    final MemoryPool statementMemory;
     private final long memoryBytes;
     private final int chunkMemoryBytes;
     private final Semaphore chunkMemory;
     private final AtomicLong unsortedBytes = new AtomicLong();
     private volatile long memtableLimitBytes = MIN_MEMTABLE_BYTES;
 
-    public BackgroundPools(int processorCount, long memoryBytes) {
+    public BackgroundPools(int processorCount, long memoryBytes, MemoryPool statementMemory) {
+        this.statementMemory = statementMemory;
         int threadCount = limitThreadCount(processorCount, memoryBytes);
         this.apply = Executors.newFixedThreadPool(
                 threadCount,

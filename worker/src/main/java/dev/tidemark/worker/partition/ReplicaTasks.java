@@ -1,6 +1,7 @@
 package dev.tidemark.worker.partition;
 
 import dev.tidemark.core.FailStop;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.worker.store.CorruptDataException;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RunDirectory;
@@ -57,9 +58,10 @@ record ReplicaTasks(RunDirectory directory, BackgroundPools pools, CompletableFu
 
     /** Closes {@code pin} before the result is known, so that a thread that awaits a checkpoint can delete its garbage. */
     private <T> T callPinned(RunDirectory.Pin pin, Callable<T> task) throws Exception {
-        try (pin) {
+        try (pin;
+                MemoryContext values = pools.statementMemory.openNonBlockingContext()) {
             directory.checkOpen();
-            return task.call();
+            return values.call(task::call);
         }
     }
 }

@@ -138,7 +138,9 @@ final class Page {
             case ReadSpec.TopRows top -> Objects.requireNonNullElse(top.projection(), List.of());
             case null, default -> List.of();
         };
+        ReadSpec.StoredAccumulation stored = ReadPathSelector.findStoredAccumulation(spec);
         return (spec.filter() != null && LinearPlan.canFail(spec.filter()))
+                || (stored != null && stored.filter() != null && LinearPlan.canFail(stored.filter()))
                 || Iterables.any(expressions, LinearPlan::canFail);
     }
 

@@ -5,7 +5,10 @@ import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.WorkBudget;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.transport.ResponseBudget;
@@ -46,6 +49,7 @@ public final class ReadService implements AutoCloseable {
     private static final Duration UNSENT_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
 
     private final ReplicaLookup replicas;
+    private final MemoryPool statementMemory;
     private final FrontierWaiters waiters;
     private final PageFaultMonitor pageFaults;
     private final ExecutorService lookUpPool;
@@ -60,8 +64,16 @@ public final class ReadService implements AutoCloseable {
             FrontierWaiters waiters,
             int processorCount,
             long memoryBytes,
+            MemoryPool statementMemory,
             MeterRegistry meters) {
-        this(replicas, waiters, processorCount, memoryBytes, meters, PageFaultMonitor::readProcessFaultCount);
+        this(
+                replicas,
+                waiters,
+                processorCount,
+                memoryBytes,
+                statementMemory,
+                meters,
+                PageFaultMonitor::readProcessFaultCount);
     }
 
     ReadService(
@@ -69,6 +81,7 @@ public final class ReadService implements AutoCloseable {
             FrontierWaiters waiters,
             int processorCount,
             long memoryBytes,
+            MemoryPool statementMemory,
             MeterRegistry meters,
             LongSupplier faultCounter) {
         int threadCount = BackgroundPools.limitThreadCount(processorCount, memoryBytes);
@@ -76,6 +89,7 @@ public final class ReadService implements AutoCloseable {
                 memoryBytes / RESPONSE_MEMORY_DIVISOR, UNSENT_RESPONSE_TIMEOUT, ReadService::estimateHeapBytes);
         this.pageFaults = new PageFaultMonitor(faultCounter);
         this.replicas = replicas;
+        this.statementMemory = statementMemory;
         this.waiters = waiters;
         this.lookUpPool = createPool(
                 Thread.ofPlatform().name("worker-look-up-", 0).daemon().factory(), Math.max(2, threadCount));
@@ -236,7 +250,9 @@ public final class ReadService implements AutoCloseable {
                 refuseRequest(
                         response, new WorkerProtocol.Unavailable("the read timed out in the queue of this worker"));
             } else {
-                runGuarded(response, step);
+                try (MemoryContext values = statementMemory.openNonBlockingContext()) {
+                    runGuarded(response, () -> values.run(step));
+                }
             }
         });
     }
@@ -285,6 +301,13 @@ public final class ReadService implements AutoCloseable {
             refuseRequest(response, refusal.getResponse());
         } catch (RejectedExecutionException _) {
             refuseRequest(response, new WorkerProtocol.Unavailable("the read queue is full or the worker is stopping"));
+        } catch (SqlException e) {
+            if (e.getState() == SqlState.INSUFFICIENT_RESOURCES) {
+                refuseRequest(
+                        response, new WorkerProtocol.Unavailable(e.getError().message()));
+            } else {
+                response.completeExceptionally(e);
+            }
         } catch (VerifyException | InternalError e) {
             FailStop.halt("a read found a broken invariant or an unreadable file", e);
         } catch (RuntimeException | StackOverflowError e) {

@@ -32,6 +32,7 @@ public final class ChunkCursor {
     private int rowLength;
     private int locatedColumnCount;
     private long diff;
+    private boolean isRepeating;
 
     ChunkCursor(StoredTable table, List<Bytes> chunks) {
         this.table = table;
@@ -43,6 +44,10 @@ public final class ChunkCursor {
 
     /** Moves to the next update, and returns false after the last. Its row lacks the columns that were added later. */
     boolean next() {
+        if (isRepeating) {
+            isRepeating = false;
+            return true;
+        }
         while (!chunkReader.hasRemaining()) {
             if (!chunks.hasNext()) {
                 return false;
@@ -58,6 +63,11 @@ public final class ChunkCursor {
         columnOffsets[0] = row.getPosition();
         locatedColumnCount = 1;
         return true;
+    }
+
+    /** Makes the next call of {@link #next} stay at the current update. */
+    void repeatUpdate() {
+        isRepeating = true;
     }
 
     long getDiff() {

@@ -1,6 +1,7 @@
 package dev.tidemark.worker.table;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaRuns;
 import dev.tidemark.worker.store.DeltaSorter;
@@ -46,13 +47,23 @@ public record DeltaBatch(int level, Map<Integer, Run> runs) {
                     directory, target.getKeyspace().getOptions(), buffer, MAX_BUFFER_FACTOR * budgetedBytes);
             DerivationBudget budget =
                     new DerivationBudget(MAX_DELTA_BYTES_PER_BYTE * budgetedBytes, MAX_NANOS_PER_BYTE * budgetedBytes);
-            if (target.tryWriteDeltas(new ChunkCursor(table, chunks), deltas, budget)) {
+            if (tryWriteDeltas(target, new ChunkCursor(table, chunks), deltas, budget)) {
                 runs.put(target.getId(), deltas.finishSingleRun());
             } else {
                 deltas.discardRuns();
             }
         }
         return new DeltaBatch(0, runs);
+    }
+
+    private static boolean tryWriteDeltas(
+            DeltaTarget target, ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget) {
+        try {
+            return target.tryWriteDeltas(updates, deltas, budget);
+        } catch (SqlException _) {
+            // There is no memory for a computed value. The catch-up can wait for it, unlike the commit.
+            return false;
+        }
     }
 
     /** Returns batches of one level that should be merged, or none. This keeps the number of batches logarithmic. */

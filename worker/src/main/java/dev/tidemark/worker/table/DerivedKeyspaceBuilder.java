@@ -1,9 +1,13 @@
 package dev.tidemark.worker.table;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaBuffer;
@@ -13,6 +17,7 @@ import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import java.io.File;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,6 +44,7 @@ public final class DerivedKeyspaceBuilder {
 
     private static final long MIN_GUARDED_BYTES = 64 << 20;
     private static final int RESERVED_DISK_DIVISOR = 10;
+    private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(200);
 
     private final RunDirectory directory;
     private final StoredTable table;
@@ -100,19 +106,32 @@ public final class DerivedKeyspaceBuilder {
         while (!isComplete && mayContinue()) {
             DerivationBudget budget =
                     new DerivationBudget(deltas.getByteCount() + MAX_BATCH_OUTPUT_BYTES, MAX_BATCH_NANOS);
-            isComplete = target.tryWriteDeltas(updates, deltas, budget);
+            try {
+                isComplete = target.tryWriteDeltas(updates, deltas, budget);
+            } catch (SqlException e) {
+                if (e.getState() == SqlState.OUT_OF_MEMORY) {
+                    stopBuilding("the values of one row do not fit in memory");
+                } else {
+                    Uninterruptibles.sleepUninterruptibly(MEMORY_RETRY_DELAY);
+                }
+            }
         }
+    }
+
+    private void stopBuilding(String reason) {
+        LOGGER.warn(
+                "index or view {} of table {} is not stored in {}, because {}; reads scan the table until the next restart",
+                target.getId(),
+                table.getDefinition().name(),
+                directory.getPath(),
+                reason);
+        isStopped = true;
     }
 
     private boolean mayContinue() {
         directory.checkOpen();
         if (!isStopped && isDiskScarce()) {
-            LOGGER.warn(
-                    "index or view {} of table {} is not stored in {}, because it would fill the disk; reads scan the table until the next restart",
-                    target.getId(),
-                    table.getDefinition().name(),
-                    directory.getPath());
-            isStopped = true;
+            stopBuilding("it would fill the disk");
         }
         isStopped |= target.getKeyspace().isDropped();
         return !isStopped;

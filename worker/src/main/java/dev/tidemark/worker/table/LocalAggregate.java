@@ -6,6 +6,7 @@ import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Accumulator;
@@ -97,7 +98,14 @@ public final class LocalAggregate implements DerivedKeyspace {
         BiConsumer<byte[], byte[]> output =
                 (key, value) -> deltas.reserveEntry().add(key, value);
         while (updates.next()) {
-            accumulator.add(updates.copyFullRow(), updates.getDiff());
+            try {
+                accumulator.add(updates.copyFullRow(), updates.getDiff());
+            } catch (SqlException e) {
+                // The row was not added for lack of memory, so a later call may continue with it.
+                updates.repeatUpdate();
+                drainGroups(accumulator, output);
+                throw e;
+            }
             if (accumulator.isFull()) {
                 drainGroups(accumulator, output);
             }

@@ -7,6 +7,8 @@ import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.worker.TestLog;
@@ -46,7 +48,8 @@ class ReadServiceTest {
         FrontierWaiters waiters = new FrontierWaiters();
         waiters.setFrontier(log.appendEntry());
         log.applyTo(replica.getReplica());
-        reads = new ReadService(replica, waiters, 1, 64 << 20, new SimpleMeterRegistry(), faultCount::get);
+        reads = new ReadService(
+                replica, waiters, 1, 64 << 20, new MemoryPool(256 << 20), new SimpleMeterRegistry(), faultCount::get);
     }
 
     @AfterEach

@@ -9,6 +9,7 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.TestLog;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The only partition of a cluster, in a temporary directory, driven by the test thread. */
 class TestReplica implements ReplicaLookup, AutoCloseable {
-    private final BackgroundPools pools = new BackgroundPools(2, 64 << 20);
+    private final MemoryPool statementMemory = new MemoryPool(256 << 20);
+    private final BackgroundPools pools = new BackgroundPools(2, 64 << 20, statementMemory);
     private final Path directory = Files.createTempDirectory("tidemark-replica");
     private PartitionReplica replica = PartitionReplica.open(0, directory, pools);
 
@@ -37,6 +39,10 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
     /** Raises the budget of derived keyspaces from its minimum, so that an index defers no transaction of the tests. */
     void useAllMemory() {
         pools.setReplicaCount(1);
+    }
+
+    MemoryPool getStatementMemory() {
+        return statementMemory;
     }
 
     PartitionReplica getReplica() {

@@ -15,6 +15,9 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -93,6 +96,26 @@ class WideningViewTest {
         assertThat(readBarLengths(KeyCondition.ALL, timestamp))
                 .hasSize(ROW_COUNT)
                 .containsOnly(BAR_LENGTH);
+    }
+
+    @Test
+    void catchUpThatIsRefusedMemoryRepeatsOnlyTheRefusedRow() {
+        long largeLength = 4_000_000;
+        MemoryPool pool = replica.getStatementMemory();
+        insertItems(0, ROW_COUNT, BAR_LENGTH);
+        insertItems(ROW_COUNT, ROW_COUNT + 1, largeLength);
+        long timestamp;
+        try (MemoryContext otherWork = pool.openNonBlockingContext()) {
+            otherWork.addBytes(pool.getCapacityBytes());
+            timestamp = applyEntry();
+            waitUntil(() -> pool.getRefusalCount() > 1);
+        }
+        waitForView(timestamp);
+
+        assertThat(readBarLengths(KeyCondition.ALL, timestamp))
+                .hasSize(ROW_COUNT + 1)
+                .containsOnlyOnce(largeLength);
+        assertThat(pool.getUsedBytes()).isZero();
     }
 
     @Test
@@ -237,6 +260,7 @@ class WideningViewTest {
                 AdditiveRows.getCount(update.row(), 2).forEachError((error, _) -> {
                     throw error.toException();
                 });
+                assertThat(update.row().get(2)).isEqualTo(1L);
                 lengths.add((long) ((String) update.row().get(1)).length());
             }
             token = page.unfinished().isEmpty()

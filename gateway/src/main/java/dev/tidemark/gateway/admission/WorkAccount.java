@@ -1,0 +1,97 @@
+package dev.tidemark.gateway.admission;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.core.memory.MemoryPool;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The permits and the memory of the statements of one session: its transactions, subscriptions, computed values and unsent
+ * results. They share one root context, so that they have one position in the pool's queue and never wait for each other. For the
+ * session's thread only.
+ */
+public final class WorkAccount implements AutoCloseable {
+    private static final int MIN_CONGESTED_WAITER_COUNT = 64;
+    private static final long FIRST_BATCH_BYTES = 2 << 20;
+
+    private final MemoryPool memoryPool;
+    private final Supplier<Cancellation> cancellation;
+    private final MemoryContext memory;
+
+    /** The pools of the permits that are held while the client reads, once for each permit. */
+    private final List<CapacityPool> streamingPools = new ArrayList<>(0);
+
+    /** The pool for small statements whose permit the running call holds. A helper thread that waits for memory clears it too. */
+    private final AtomicReference<@Nullable CapacityPool> smallStatementPool = new AtomicReference<>();
+
+    public WorkAccount(Admission admission, Supplier<Cancellation> cancellation) {
+        this.cancellation = cancellation;
+        memoryPool = admission.memory();
+        memory = admission
+                .memory()
+                .openContext(cancellation, admission.getLargeWorkWaitMillis(), this::releaseSmallStatementPermit);
+    }
+
+    public MemoryContext getMemory() {
+        return memory;
+    }
+
+    /** Runs {@code call} with a permit of {@code pool}. A call that must wait for memory returns a permit for small statements first. */
+    public <T> T runAdmitted(CapacityPool pool, Supplier<T> call) {
+        pool.acquire(1, cancellation.get());
+        if (pool.isForSmallStatements()) {
+            smallStatementPool.set(pool);
+        }
+        try {
+            return pool.isForSmallStatements() || memoryPool.getWaiterCount() < MIN_CONGESTED_WAITER_COUNT
+                    ? call.get()
+                    : runAfterMemoryQueue(call);
+        } finally {
+            if (pool.isForSmallStatements()) {
+                releaseSmallStatementPermit();
+            } else {
+                pool.release(1);
+            }
+        }
+    }
+
+    /** Acquires a permit that is held while the client reads, and returns the action that releases it. */
+    public Runnable acquireStreamingPermit(CapacityPool pool) {
+        pool.acquire(1, cancellation.get());
+        streamingPools.add(pool);
+        return () -> {
+            streamingPools.remove(pool);
+            pool.release(1);
+        };
+    }
+
+    /** Returns whether another session waits for a permit of a kind that this one holds while its client reads. */
+    public boolean blocksPermitWaiter() {
+        return streamingPools.stream().anyMatch(CapacityPool::hasWaiters);
+    }
+
+    /** A statement that started at once would allocate its first batch and then wait with it, as would hundreds more. */
+    private <T> T runAfterMemoryQueue(Supplier<T> call) {
+        try (MemoryContext firstBatch = memory.createChild()) {
+            if (memory.getUsedBytes() <= MemoryPool.SMALL_BYTES) {
+                firstBatch.acquireBytes(FIRST_BATCH_BYTES);
+            }
+            return call.get();
+        }
+    }
+
+    private void releaseSmallStatementPermit() {
+        if (smallStatementPool.getAndSet(null) instanceof CapacityPool pool) {
+            pool.release(1);
+        }
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+}
