@@ -7,6 +7,7 @@ import dev.tidemark.workload.dispatch.RunDispatchCommand;
 import dev.tidemark.workload.freight.InitFreightCommand;
 import dev.tidemark.workload.freight.RunFreightCommand;
 import dev.tidemark.workload.history.RunHistoryCommand;
+import dev.tidemark.workload.large.RunLargeCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.SQLException;
@@ -41,6 +42,7 @@ public final class WorkloadCommand {
                 RunDispatchCommand.class,
                 RunFreightCommand.class,
                 RunHistoryCommand.class,
+                RunLargeCommand.class,
                 RunMicroCommand.class,
                 CommandLine.HelpCommand.class
             })

@@ -15,7 +15,6 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.AdditiveRows;

@@ -13,6 +13,8 @@ import dev.tidemark.workload.cluster.TidemarkCluster;
 import dev.tidemark.workload.dispatch.DispatchOptions;
 import dev.tidemark.workload.dispatch.DispatchRunner;
 import dev.tidemark.workload.freight.FreightReport;
+import dev.tidemark.workload.large.LargeOptions;
+import dev.tidemark.workload.large.LargeRunner;
 import dev.tidemark.workload.load.CommonOptions;
 import dev.tidemark.workload.load.Violations;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -54,6 +57,9 @@ public final class CompareCommand implements Callable<Integer> {
 
     @Mixin
     DispatchOptions dispatchOptions = new DispatchOptions();
+
+    @Mixin
+    LargeOptions largeOptions = new LargeOptions();
 
     @Option(
             names = "--parts",
@@ -93,16 +99,23 @@ public final class CompareCommand implements Callable<Integer> {
         SWEEP,
         RATE,
         DISPATCH,
+        LARGE,
         TPCB
     }
 
     private record Server(
-            Dialect dialect, MicroRunner micro, FreightRunner freight, DispatchRunner dispatch, TpcbRunner tpcb) {}
+            Dialect dialect,
+            MicroRunner micro,
+            FreightRunner freight,
+            DispatchRunner dispatch,
+            LargeRunner large,
+            TpcbRunner tpcb) {}
 
     @Override
     public Integer call() throws SQLException, IOException {
         options.validateRanges(sessionCounts);
         dispatchOptions.validateRanges();
+        largeOptions.validateRanges();
         checkArgument(repeatCount > 0, "--repeats must be positive, but is %s", repeatCount);
         Path postgresDirectory = options.findPostgresDirectory();
         clusterOptions.createDataDirectory();
@@ -121,6 +134,7 @@ public final class CompareCommand implements Callable<Integer> {
                     case SWEEP -> compareSweeps(servers);
                     case RATE -> compareRates(servers);
                     case DISPATCH -> compareDispatch(servers);
+                    case LARGE -> compareLargeWrites(servers);
                     case TPCB -> compareTpcb(servers);
                 }
             }
@@ -135,6 +149,7 @@ public final class CompareCommand implements Callable<Integer> {
                 new MicroRunner(database, options, violations),
                 new FreightRunner(url, scale, freightSessionCount, options, violations),
                 new DispatchRunner(database, dispatchOptions, options.timing, violations),
+                new LargeRunner(database, largeOptions, violations),
                 new TpcbRunner(database, options, violations));
     }
 
@@ -231,6 +246,22 @@ public final class CompareCommand implements Callable<Integer> {
         }
         for (Server server : servers) {
             server.dispatch.checkTables();
+        }
+    }
+
+    private void compareLargeWrites(List<Server> servers) throws SQLException {
+        for (Server server : servers) {
+            server.large.loadTables();
+        }
+        Map<String, Row> rowsByName = new HashMap<>();
+        for (int repeat = 0; repeat < repeatCount; repeat++) {
+            for (Server server : servers) {
+                for (LargeRunner.Figure figure : server.large.measureFigures(common.seed + 2L * repeat)) {
+                    rowsByName
+                            .computeIfAbsent(figure.name(), name -> addRow(name, figure.unit()))
+                            .addValue(server.dialect, figure.value());
+                }
+            }
         }
     }
 
