@@ -6,7 +6,6 @@ import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
@@ -28,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -314,8 +314,8 @@ public final class ClusterSource implements DataSource {
         }
 
         @Override
-        public Cancellation getCancellation() {
-            return context.cancellation().get();
+        public void awaitCompletion(CompletableFuture<?> extension) {
+            context.platform().awaitCompletion(extension, context.cancellation().get());
         }
 
         @Override

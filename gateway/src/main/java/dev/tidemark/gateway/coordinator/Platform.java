@@ -36,6 +36,11 @@ interface Platform {
 
     void sleep(long nanos, Cancellation cancellation);
 
+    /** Waits for {@code future}, which another statement completes. */
+    default void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
+        cancellation.await(future);
+    }
+
     long generateRandom();
 
     void runInBackground(Runnable task);

@@ -56,7 +56,8 @@ final class RecentChanges {
         /** Returns the cost, in fetched updates, of a request to all partitions that returns nothing. */
         long getRequestCost();
 
-        Cancellation getCancellation();
+        /** Waits for the extension that another statement runs, or until this one is cancelled. */
+        void awaitCompletion(CompletableFuture<?> extension);
 
         /** Reads the changes of the whole table with their timestamps. */
         ClusterSource.HistoryCursor readHistory(long afterTimestamp, long timestamp);
@@ -185,7 +186,7 @@ final class RecentChanges {
                 extension = pending;
             }
             if (isRunning) {
-                reader.getCancellation().await(pending);
+                reader.awaitCompletion(pending);
                 return;
             }
             boolean isExtended = false;

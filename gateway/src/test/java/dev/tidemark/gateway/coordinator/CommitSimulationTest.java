@@ -12,6 +12,7 @@ import dev.tidemark.commit.sequencer.SequencerMetrics;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.gateway.view.SimulatedMaintainer;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import io.micrometer.core.instrument.Counter;
@@ -165,7 +166,7 @@ class CommitSimulationTest {
         return cluster;
     }
 
-    private static void verifyFinalState(SimulatedCluster cluster, SimulatedHistory history) {
+    static void verifyFinalState(SimulatedCluster cluster, SimulatedHistory history) {
         SimulatedStore store = cluster.getStore();
         Map<String, List<Row>> expectedRows = history.verify().listRows();
         for (TableDefinition table : cluster.getState().catalog().tables().values()) {
@@ -187,7 +188,9 @@ class CommitSimulationTest {
                                         .getOutcomeTable()
                                         .equals(table)))
                         .flatMap(row -> OutcomeRow.decode(row).stream())
-                        .filter(Outcome::committed))
+                        .filter(Outcome::committed)
+                        .filter(outcome -> !(outcome.id() instanceof TransactionId.Session session
+                                && session.sessionId().startsWith(SimulatedMaintainer.SESSION_PREFIX))))
                 .as("committed outcomes")
                 .hasSize(history.getCommitCount());
     }

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -87,8 +87,8 @@ final class FakeHistory implements RecentChanges.Reader {
     }
 
     @Override
-    public Cancellation getCancellation() {
-        return new Cancellation();
+    public void awaitCompletion(CompletableFuture<?> extension) {
+        extension.join();
     }
 
     /** Returns one batch for each step, newest first. */

@@ -46,7 +46,7 @@ final class InteractiveTransaction {
         this.statements = statements;
     }
 
-    void runStatements(Cancellation cancellation) {
+    void runStatements(OperationSource operations, Cancellation cancellation) {
         SplittableRandom random = platform.getRandom();
         // The sequencer folds a transaction row by row only if every statement allows it.
         boolean isInPlace = platform.drawChance(0.4);
@@ -55,12 +55,12 @@ final class InteractiveTransaction {
             if (platform.drawChance(0.1)) {
                 lockAccount(random.nextInt(ID_COUNT), cancellation);
             } else if (platform.drawChance(0.35)) {
-                runOperation(LedgerModel.drawQuery(random, isInPlace), false, cancellation);
+                runOperation(operations.drawQuery(random, isInPlace), false, cancellation);
             } else if (platform.drawChance(0.2)) {
                 runOperation(LedgerModel.drawBlindWrite(random), true, cancellation);
             } else {
                 Operation write =
-                        isInPlace ? LedgerModel.drawInPlaceWrite(random) : LedgerModel.drawReadDependentWrite(random);
+                        isInPlace ? LedgerModel.drawInPlaceWrite(random) : operations.drawReadDependentWrite(random);
                 runOperation(platform.drawChance(0.7) ? removeReturning(write) : write, true, cancellation);
             }
             if (writeCount > 0 && platform.drawChance(0.15)) {

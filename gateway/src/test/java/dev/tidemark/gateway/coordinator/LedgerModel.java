@@ -38,7 +38,7 @@ final class LedgerModel {
     private final Map<Long, Long> holds = new TreeMap<>();
     private final List<Row> audit = new ArrayList<>();
 
-    private record Account(long id, long branch, long balance, Long code) {
+    record Account(long id, long branch, long balance, Long code) {
         Account withBalance(long newBalance) {
             return new Account(id, branch, newBalance, code);
         }
@@ -161,7 +161,7 @@ final class LedgerModel {
         };
     }
 
-    private static Operation createQuery(String sql, long parameter, Function<LedgerModel, Stream<Row>> rows) {
+    static Operation createQuery(String sql, long parameter, Function<LedgerModel, Stream<Row>> rows) {
         return new Operation(
                 sql, List.of(parameter), false, model -> rows.apply(model).toList());
     }
@@ -171,13 +171,14 @@ final class LedgerModel {
         long other = random.nextInt(ID_COUNT);
         if (random.nextBoolean()) {
             return new Operation("INSERT INTO holds VALUES ($1, $2) RETURNING id", List.of(id, other), true, model -> {
-                if (model.holds.putIfAbsent(id, other) != null) {
-                    throw new SqlException(SqlState.UNIQUE_VIOLATION, "holds");
-                }
+                model.insertHold(id, other);
                 return List.of(Row.of(id));
             });
         }
-        long lastId = id + (random.nextInt(3) == 0 ? random.nextInt(8) : 0);
+        return createAccountInsert(id, id + (random.nextInt(3) == 0 ? random.nextInt(8) : 0));
+    }
+
+    static Operation createAccountInsert(long id, long lastId) {
         return new Operation(
                 "INSERT INTO accounts SELECT n, n % 4, 10 FROM generate_series($1, $2) AS n RETURNING *",
                 List.of(id, lastId),
@@ -209,12 +210,7 @@ final class LedgerModel {
                         List.of(id),
                         (_, account) -> account.id() == id,
                         (_, account) -> account.withBalance(account.balance() + 1));
-            case 2 ->
-                createUpdate(
-                        "branch = $1 WHERE id = $2",
-                        List.of(branch, id),
-                        (_, account) -> account.id() == id,
-                        (_, account) -> new Account(id, branch, account.balance(), account.code()));
+            case 2 -> createBranchUpdate(id, branch);
             case 3 ->
                 createUpdate(
                         "balance = balance - 1 WHERE branch = $1",
@@ -276,6 +272,14 @@ final class LedgerModel {
         };
     }
 
+    static Operation createBranchUpdate(long id, long branch) {
+        return createUpdate(
+                "branch = $1 WHERE id = $2",
+                List.of(branch, id),
+                (_, account) -> account.id() == id,
+                (_, account) -> new Account(id, branch, account.balance(), account.code()));
+    }
+
     private static Operation createAccountDelete(long amount) {
         return new Operation(
                 "DELETE FROM accounts WHERE balance > $1 RETURNING *", List.of(amount + 5), false, model -> {
@@ -308,13 +312,9 @@ final class LedgerModel {
                 "INSERT INTO audit SELECT branch, balance FROM accounts WHERE branch <= $1 RETURNING *",
                 List.of(branch),
                 false,
-                model -> {
-                    List<Row> rows = model.selectAccounts(account -> account.branch() <= branch)
-                            .map(account -> Row.of(account.branch(), account.balance()))
-                            .toList();
-                    model.audit.addAll(rows);
-                    return rows;
-                });
+                model -> model.insertAuditRows(model.selectAccounts(account -> account.branch() <= branch)
+                        .map(account -> Row.of(account.branch(), account.balance()))
+                        .toList()));
     }
 
     private static Operation createUpsert(long id, long branch, long amount) {
@@ -336,7 +336,7 @@ final class LedgerModel {
                 });
     }
 
-    private static Operation createUpdate(
+    static Operation createUpdate(
             String clauses,
             List<Long> parameters,
             BiPredicate<LedgerModel, Account> predicate,
@@ -352,7 +352,23 @@ final class LedgerModel {
         });
     }
 
-    private Stream<Account> selectAccounts(Predicate<Account> predicate) {
+    /** Returns the modifiable map from the id of each hold, in ascending order, to its account. */
+    Map<Long, Long> getHolds() {
+        return holds;
+    }
+
+    void insertHold(long id, long accountId) {
+        if (holds.putIfAbsent(id, accountId) != null) {
+            throw new SqlException(SqlState.UNIQUE_VIOLATION, "holds");
+        }
+    }
+
+    List<Row> insertAuditRows(List<Row> rows) {
+        audit.addAll(rows);
+        return rows;
+    }
+
+    Stream<Account> selectAccounts(Predicate<Account> predicate) {
         return accounts.stream().filter(predicate);
     }
 

@@ -14,7 +14,6 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
-import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
 import dev.tidemark.sql.catalog.Catalog;
@@ -38,7 +37,7 @@ final class SimulatedClient {
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
     private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, false, (_, _) -> List.of());
 
-    /** Every simulation has the same tables, so they share plans. */
+    /** The simulations without views have the same tables, so they share plans. */
     private static final Map<String, ExecutablePlan> PLANS = new ConcurrentHashMap<>();
 
     private final String name;
@@ -47,6 +46,8 @@ final class SimulatedClient {
     private final ClusterCoordinator coordinator;
     private final SimulatedHistory history;
     private final SimulatedCluster cluster;
+    private final Map<String, ExecutablePlan> plans;
+    private final OperationSource source;
     private long transactionCount;
     private int sessionNumber;
 
@@ -56,13 +57,30 @@ final class SimulatedClient {
             SimulatedCluster cluster,
             RequestLimits limits,
             SimulatedHistory history) {
+        this(
+                name,
+                platform,
+                cluster,
+                new SimulatedGateway(platform, cluster, limits, PLANS),
+                history,
+                OperationSource.TABLES);
+    }
+
+    SimulatedClient(
+            String name,
+            SimulatedPlatform platform,
+            SimulatedCluster cluster,
+            SimulatedGateway gateway,
+            SimulatedHistory history,
+            OperationSource source) {
+        this.source = source;
         this.name = name;
         this.platform = platform;
         this.history = history;
         this.cluster = cluster;
         random = platform.getRandom();
-        coordinator = new ClusterCoordinator(
-                Services.create(0, platform, limits, QueryResources.createStandalone(), cluster, cluster));
+        coordinator = gateway.createCoordinator();
+        plans = gateway.getPlans();
     }
 
     void executeDdl(String sql) {
@@ -170,6 +188,25 @@ final class SimulatedClient {
         }
     }
 
+    /** Runs {@code query} by itself, and returns null, as a transaction does that ends without an error. */
+    SqlError runQuery(Operation query) {
+        long startTimestamp = history.getLatestTimestamp();
+        try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
+            List<Row> rows = collectRows(transaction.executeQuery(createStatement(query), new Cancellation()));
+            assertThat(transaction.getReadTimestamp()).isGreaterThanOrEqualTo(startTimestamp);
+            history.recordRead(transaction.getReadTimestamp(), List.of(query), List.of(rows));
+            return null;
+        }
+    }
+
+    /** Runs {@code write} by itself, and returns the error that ended it without a data-dependent cause, if any. */
+    SqlError runWrite(Operation write) {
+        try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
+            List<Step> steps = List.of(new Step(createStatement(write), createId(false), true));
+            return commit(transaction, List.of(write), steps, history.getLatestTimestamp(), new Cancellation());
+        }
+    }
+
     /** Runs one random BEGIN ... COMMIT in atomic mode, and returns the error that ended it, if any. */
     SqlError runInteractiveTransaction() {
         Cancellation cancellation = new Cancellation();
@@ -177,7 +214,7 @@ final class SimulatedClient {
         try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
             InteractiveTransaction statements =
                     new InteractiveTransaction(platform, transaction, this::createStatement);
-            statements.runStatements(cancellation);
+            statements.runStatements(source, cancellation);
             long readTimestamp = transaction.getReadTimestamp();
             assertThat(readTimestamp).isGreaterThanOrEqualTo(startTimestamp);
             List<Operation> operations = List.of(statements.toOperation());
@@ -206,7 +243,7 @@ final class SimulatedClient {
         int writeCount = 0;
         for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--) {
             if (random.nextBoolean()) {
-                Operation query = LedgerModel.drawQuery(random);
+                Operation query = source.drawQuery(random);
                 List<Row> rows = collectRows(transaction.executeQuery(createStatement(query), cancellation));
                 assertThat(transaction.getReadTimestamp()).isGreaterThanOrEqualTo(startTimestamp);
                 operations.add(createValidation(query, rows));
@@ -255,12 +292,12 @@ final class SimulatedClient {
             boolean isQuery = isAtomic && platform.drawChance(0.1);
             operations.add(
                     isQuery
-                            ? LedgerModel.drawQuery(random)
+                            ? source.drawQuery(random)
                             : platform.drawChance(0.25)
                                     ? LedgerModel.drawBlindWrite(random)
                                     : isInPlace
                                             ? LedgerModel.drawInPlaceWrite(random)
-                                            : LedgerModel.drawReadDependentWrite(random));
+                                            : source.drawReadDependentWrite(random));
         }
         List<Step> steps = new ArrayList<>();
         // As in a pipeline with a request id. Some start near the end of a block of ids that can share an outcome row.
@@ -411,7 +448,7 @@ final class SimulatedClient {
         StatementContext context =
                 new StatementContext(Row.of(operation.parameters().toArray()), 0, random.nextLong(), Map.of());
         return new Statement(
-                catalog -> PLANS.computeIfAbsent(operation.sql(), sql -> {
+                catalog -> plans.computeIfAbsent(operation.sql(), sql -> {
                     Action action = PLANNER.plan(
                                     StatementParser.parse(sql).getFirst(),
                                     catalog,

@@ -6,6 +6,8 @@ import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -62,6 +64,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private boolean reportsWrongChecksums;
     private int encodedPageCount;
     private int outcomeReadCount;
+    private int refillCount;
 
     SimulatedCluster(SimulatedPlatform platform, long maxTailBytes) {
         this.platform = platform;
@@ -100,6 +103,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     int getOutcomeReadCount() {
         return outcomeReadCount;
+    }
+
+    /** Returns the number of commit requests that refilled the head of a queue. */
+    int getRefillCount() {
+        return refillCount;
     }
 
     SimulatedStore getStore() {
@@ -215,6 +223,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     private CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
         CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
+        if (request instanceof CommitRequest commit
+                && commit.reads().head() instanceof QueueHead head
+                && head.refill() != null) {
+            refillCount++;
+        }
         sequencer.submitRequest(request, recipient);
         appendBatches();
         return recipient;

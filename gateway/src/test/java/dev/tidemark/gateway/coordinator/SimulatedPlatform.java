@@ -92,6 +92,11 @@ final class SimulatedPlatform implements Platform {
     }
 
     @Override
+    public void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
+        cancellation.await(suspendUntil(future));
+    }
+
+    @Override
     public long generateRandom() {
         return random.nextLong();
     }

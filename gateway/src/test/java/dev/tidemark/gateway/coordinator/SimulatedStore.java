@@ -19,13 +19,16 @@ import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,8 @@ final class SimulatedStore {
     private Catalog catalog = Catalog.INITIAL;
     private long lastTimestamp;
     private int referenceCount;
+    private int hiddenTableReadCount;
+    private int historyReadCount;
 
     SimulatedStore(int partitionCount) {
         this.partitionCount = partitionCount;
@@ -49,6 +54,15 @@ final class SimulatedStore {
 
     long getLastTimestamp() {
         return lastTimestamp;
+    }
+
+    int getHiddenTableReadCount() {
+        return hiddenTableReadCount;
+    }
+
+    /** Returns the number of reads of changes with their timestamps. */
+    int getHistoryReadCount() {
+        return historyReadCount;
     }
 
     void apply(LogEntry entry) {
@@ -77,21 +91,30 @@ final class SimulatedStore {
 
     /** Answers with at most {@code pageSize} updates per partition. A token is the number of updates already sent. */
     WorkerProtocol.Rows read(WorkerProtocol.ReadRequest request, int pageSize) {
+        hiddenTableReadCount += isAdditive(request.spec().tableId()) ? 1 : 0;
+        historyReadCount += request.withTimestamps() ? 1 : 0;
         List<Update> page = new ArrayList<>();
+        List<Long> pageTimestamps = new ArrayList<>();
         List<PartitionCursor> unfinished = new ArrayList<>();
         for (PartitionCursor cursor : request.partitions()) {
-            List<Update> updates = select(request, cursor.partition());
+            List<Long> timestamps = new ArrayList<>();
+            List<Update> updates = request.withTimestamps()
+                    ? selectHistory(request, cursor.partition(), timestamps)
+                    : select(request, cursor.partition());
             int startIndex = cursor.token().getLength() == 0
                     ? 0
                     : Codec.of(Integer.class).decode(cursor.token().getArray());
             int endIndex = Math.min(updates.size(), startIndex + pageSize);
             page.addAll(updates.subList(startIndex, endIndex));
+            if (request.withTimestamps()) {
+                pageTimestamps.addAll(timestamps.subList(startIndex, endIndex));
+            }
             if (endIndex < updates.size()) {
                 unfinished.add(new PartitionCursor(
                         cursor.partition(), Bytes.wrap(Codec.of(Integer.class).encode(endIndex))));
             }
         }
-        return new WorkerProtocol.Rows(page, List.of(), unfinished, page.size());
+        return new WorkerProtocol.Rows(page, pageTimestamps, unfinished, page.size());
     }
 
     /** Returns the positions of the rows of {@code page} in the order of the primary key, or null if it is empty. */
@@ -165,6 +188,44 @@ final class SimulatedStore {
         return Updates.accumulate(request.spec(), updates);
     }
 
+    /** Returns the changes of each transaction separately, and adds their timestamps to {@code timestamps}. */
+    private List<Update> selectHistory(WorkerProtocol.ReadRequest request, int partition, List<Long> timestamps) {
+        RowSelector selector = RowSelector.compile(request.spec());
+        List<Update> updates = new ArrayList<>();
+        getTable(request.spec().tableId()).forEach((key, versions) -> {
+            if (Topology.getPartition(key, partitionCount) == partition) {
+                versions.subMap(request.afterTimestamp(), false, request.timestamp(), true)
+                        .forEach((timestamp, row) -> {
+                            Row oldRow = findRow(versions, timestamp - 1).orElse(null);
+                            Updates.addMatches(
+                                    new RowChange(key, oldRow, row.orElse(null)), selector::matches, updates);
+                            timestamps.addAll(Collections.nCopies(updates.size() - timestamps.size(), timestamp));
+                        });
+            }
+        });
+        return updates;
+    }
+
+    private boolean isAdditive(int tableId) {
+        return catalog.getTable(tableId).kind() == TableKind.ACCUMULATION;
+    }
+
+    private void addRow(TableDefinition table, Row addition, long timestamp) {
+        TreeMap<Long, Optional<Row>> versions =
+                getTable(table.id()).computeIfAbsent(table.encodePrimaryKey(addition), _ -> new TreeMap<>());
+        assertThat(versions.higherKey(timestamp))
+                .as("later version of %s", addition)
+                .isNull();
+        Row stored = findRow(versions, timestamp).orElse(null);
+        versions.put(
+                timestamp,
+                Optional.ofNullable(
+                        stored == null
+                                ? addition
+                                : AdditiveRows.add(
+                                        stored, addition, table.primaryKey().size())));
+    }
+
     private void applyRecord(LogEntry entry, int partition, PartitionRecord record) {
         switch (record) {
             case PartitionRecord.Chunk chunk ->
@@ -194,6 +255,11 @@ final class SimulatedStore {
     }
 
     private void commitStaged(TableDefinition table, Multiset<Row> rows, long timestamp) {
+        if (isAdditive(table.id())) {
+            rows.forEach((row, diff) -> addRow(
+                    table, AdditiveRows.multiply(row, diff, table.primaryKey().size()), timestamp));
+            return;
+        }
         Map<Bytes, Row> oldRows = new HashMap<>();
         Map<Bytes, Row> newRows = new HashMap<>();
         rows.forEach((row, diff) -> {
@@ -209,6 +275,10 @@ final class SimulatedStore {
     }
 
     private void applyChange(int tableId, RowChange change, long timestamp) {
+        if (isAdditive(tableId)) {
+            addRow(catalog.getTable(tableId), change.newRow(), timestamp);
+            return;
+        }
         TreeMap<Long, Optional<Row>> versions = getTable(tableId).computeIfAbsent(change.key(), _ -> new TreeMap<>());
         assertThat(versions.ceilingKey(timestamp))
                 .as("later version of key %s", change.key())
