@@ -8,7 +8,6 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,18 +18,11 @@ public final class InPlacePlan {
     private final TableDefinition table;
     private final Evaluator evaluator;
     private final int resultTypeHash;
-    /** The columns of the primary key and of the unique constraints. */
-    private final int[] keyColumns;
 
     private InPlacePlan(ExecutablePlan plan, Evaluator evaluator) {
         table = Objects.requireNonNull(plan.getTargetTable());
         resultTypeHash = plan.getResultTypeHash();
         this.evaluator = evaluator;
-        keyColumns = Stream.concat(
-                        table.primaryKey().stream(),
-                        table.uniqueConstraints().stream().flatMap(constraint -> constraint.columns().stream()))
-                .mapToInt(Integer::intValue)
-                .toArray();
     }
 
     /** Compiles {@code plan}, whose strategy must be {@link WriteStrategy.InPlace}. */
@@ -53,16 +45,7 @@ public final class InPlacePlan {
         return new StatementOutput(rowCount, resultRows, false, resultTypeHash);
     }
 
-    /** Returns whether replacing {@code oldRow} by {@code newRow} inserts no key and changes no unique constraint. */
-    public boolean preservesKeys(Row oldRow, @Nullable Row newRow) {
-        if (newRow == null) {
-            return table.uniqueConstraints().isEmpty();
-        }
-        for (int column : keyColumns) {
-            if (!Objects.equals(oldRow.get(column), newRow.get(column))) {
-                return false;
-            }
-        }
-        return true;
+    public TableDefinition getTable() {
+        return table;
     }
 }

@@ -90,7 +90,7 @@ public final class WorkingSet {
     /** Records the complete result of {@code spec}. */
     public void add(ReadSpec spec, List<Update> rows) {
         Group group = groups.computeIfAbsent(removeKeys(spec), Group::new);
-        Map<Bytes, List<Update>> rowsByKey = group.splitByKey(rows);
+        Map<Bytes, List<Update>> rowsByKey = group.splitByKey(rows, getKeys(spec));
         for (Bytes key : getKeys(spec)) {
             group.rowsByKey.putIfAbsent(key, rowsByKey.getOrDefault(key, List.of()));
         }
@@ -202,11 +202,12 @@ public final class WorkingSet {
             return withKeys(shape, keys);
         }
 
-        Map<Bytes, List<Update>> splitByKey(List<Update> updates) {
-            KeyCondition.Equal equal = findPlainEquality(shape);
-            if (equal == null) {
-                return Map.of(Bytes.EMPTY, updates);
+        /** Each of {@code updates} has one of {@code keys}. */
+        Map<Bytes, List<Update>> splitByKey(List<Update> updates, Set<Bytes> keys) {
+            if (keys.size() == 1) {
+                return Map.of(keys.iterator().next(), updates);
             }
+            KeyCondition.Equal equal = Objects.requireNonNull(findPlainEquality(shape));
             Map<Bytes, List<Update>> result = new HashMap<>();
             for (Update update : updates) {
                 result.computeIfAbsent(KeyCodec.encodeColumns(update.row(), equal.columns()), _ -> new ArrayList<>(2))
@@ -223,7 +224,7 @@ public final class WorkingSet {
                 changes.add(update);
             });
             if (!changes.isEmpty()) {
-                splitByKey(changes)
+                splitByKey(changes, rowsByKey.keySet())
                         .forEach((key, keyChanges) -> rowsByKey.merge(
                                 key, keyChanges, (rows, added) -> Updates.applyChanges(shape, rows, added)));
             }

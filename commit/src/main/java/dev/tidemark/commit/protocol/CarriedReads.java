@@ -12,7 +12,6 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * The reads of a small transaction with their rows. Most requests have no conflict, which the summary alone shows.
@@ -32,11 +31,11 @@ public record CarriedReads(Bytes summary, Bytes encoded) {
     public interface ChangeFilter {
         boolean mayHaveChangedTable(int tableId);
 
-        /** Returns a test of whether a row whose primary key has a given hash may have changed. */
-        IntPredicate createKeyFilter(int tableId);
+        /** Returns whether a row whose primary key has one of {@code hashes} may have changed. It may overwrite them. */
+        boolean mayHaveChangedKeys(int tableId, int[] hashes);
 
-        /** The same for a row whose {@code columns} have a key with a given hash before or after the change. */
-        IntPredicate createColumnFilter(int tableId, List<Integer> columns);
+        /** The same for a row whose {@code columns} have a key with one of {@code hashes} before or after the change. */
+        boolean mayHaveChangedColumns(int tableId, List<Integer> columns, int[] hashes);
     }
 
     public static CarriedReads encode(List<CarriedRead> reads, Catalog catalog) {
@@ -66,19 +65,13 @@ public record CarriedReads(Bytes summary, Bytes encoded) {
         while (reader.hasRemaining()) {
             int tableId = reader.readFixedInt();
             int kind = reader.readByte();
-            if (kind == OTHER_READ) {
-                if (filter.mayHaveChangedTable(tableId)) {
-                    return true;
-                }
-                continue;
-            }
-            IntPredicate keyFilter = kind == COLUMN_READ
-                    ? filter.createColumnFilter(tableId, readColumns(reader))
-                    : filter.createKeyFilter(tableId);
-            for (int count = reader.readCount(); count > 0; count--) {
-                if (keyFilter.test(reader.readFixedInt())) {
-                    return true;
-                }
+            boolean mayHaveChanged = switch (kind) {
+                case PRIMARY_KEY_READ -> filter.mayHaveChangedKeys(tableId, readHashes(reader));
+                case COLUMN_READ -> filter.mayHaveChangedColumns(tableId, readColumns(reader), readHashes(reader));
+                default -> filter.mayHaveChangedTable(tableId);
+            };
+            if (mayHaveChanged) {
+                return true;
             }
         }
         return false;
@@ -99,6 +92,14 @@ public record CarriedReads(Bytes summary, Bytes encoded) {
         }
         summary.writeUnsigned(equal.keys().size());
         equal.keys().forEach(key -> summary.writeFixedInt(key.hashCode()));
+    }
+
+    private static int[] readHashes(ByteReader reader) {
+        int[] hashes = new int[reader.readCount()];
+        for (int index = 0; index < hashes.length; index++) {
+            hashes[index] = reader.readFixedInt();
+        }
+        return hashes;
     }
 
     private static List<Integer> readColumns(ByteReader reader) {

@@ -50,10 +50,11 @@ final class ChangeRing {
      */
     private static final int RUN_POSITION = 3;
 
-    private static final int HAS_SUCCESSOR_IN_RUN = 4;
-    private static final int SHORTCUT = 5;
-    private static final int TIMESTAMP = 6;
-    private static final int PREVIOUS_IN_TABLE = 7;
+    private static final int SHORTCUT = 4;
+    private static final int TIMESTAMP = 5;
+    private static final int PREVIOUS_IN_TABLE = 6;
+
+    /** The size of a cache line. */
     private static final int SLOT_LENGTH = 8;
 
     private final int slotMask;
@@ -154,6 +155,34 @@ final class ChangeRing {
         return findHash(buckets.getNewest(keyHash + tableId, nextSequence), tableId, keyHash, minSequence) != NONE;
     }
 
+    /**
+     * The same for any of {@code keyHashes}, which it overwrites. It advances the searches of all buckets together, without a
+     * branch that depends on a loaded value, so that the processor overlaps their cache misses.
+     */
+    boolean containsAnyHash(int tableId, int[] keyHashes, long minSequence) {
+        long[] sequences = new long[keyHashes.length];
+        for (int index = 0; index < keyHashes.length; index++) {
+            sequences[index] = buckets.getNewest(keyHashes[index] + tableId, nextSequence);
+        }
+        boolean isFound = false;
+        for (int count = keyHashes.length; count > 0 && !isFound; ) {
+            int remainingCount = 0;
+            for (int index = 0; index < count; index++) {
+                long sequence = sequences[index];
+                sequences[remainingCount] = sequence;
+                keyHashes[remainingCount] = keyHashes[index];
+                remainingCount += (int) ((minSequence - 1 - sequence) >>> (Long.SIZE - 1));
+            }
+            count = remainingCount;
+            for (int index = 0; index < count; index++) {
+                int slot = getSlot(sequences[index]);
+                isFound |= slots[slot + IDENTITY] == ChangeCursor.combineIdentity(tableId, keyHashes[index]);
+                sequences[index] = slots[slot + PREVIOUS_IN_BUCKET];
+            }
+        }
+        return isFound;
+    }
+
     /** Returns the newest change of {@code key} from {@code minSequence} on, which must be in the ring, or {@link #NONE}. */
     long findNewest(int tableId, Bytes key, long minSequence) {
         return findKey(buckets.getNewest(key.hashCode() + tableId, nextSequence), tableId, key, minSequence);
@@ -174,14 +203,6 @@ final class ChangeRing {
         }
         return new RowChange(
                 key, getChange(oldest).readOldRow(), getChange(newest).readNewRow());
-    }
-
-    /** Returns true only if the key has both an earlier change from {@code minSequence} on, and a later one. */
-    boolean isIntermediate(long sequence, long minSequence) {
-        int slot = getSlot(sequence);
-        return slots[slot + HAS_SUCCESSOR_IN_RUN] != 0
-                && slots[slot + RUN_POSITION] > 0
-                && slots[slot + PREVIOUS_IN_BUCKET] >= minSequence;
     }
 
     /** Returns a view of a change, which is valid until the next one is appended. */
@@ -231,9 +252,7 @@ final class ChangeRing {
                 && getChange(previous).hasSameKey(getChange(nextSequence));
         long previousPosition = continuesRun ? slots[getSlot(previous) + RUN_POSITION] : 0;
         slots[slot + RUN_POSITION] = continuesRun ? previousPosition % SHORTCUT_SPACING + 1 : 0;
-        slots[slot + HAS_SUCCESSOR_IN_RUN] = 0;
         if (continuesRun) {
-            slots[getSlot(previous) + HAS_SUCCESSOR_IN_RUN] = 1;
             slots[slot + SHORTCUT] =
                     previousPosition % SHORTCUT_SPACING == 0 ? previous : slots[getSlot(previous) + SHORTCUT];
         }

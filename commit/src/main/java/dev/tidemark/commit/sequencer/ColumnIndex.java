@@ -6,18 +6,21 @@ import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.WorkBudget;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.Set;
 
 /**
  * Finds the recent changes of one table by the hash of some columns, so that an equality read does not scan them all.
  *
  * <p>Reads fill it on demand, with the changes since their timestamp. Each change is thus decoded once however many reads
- * follow, and not at all if none does. Like {@link ChangeRing}, it links entries backward in time and never removes them.
+ * follow, and not at all if none does. Like {@link ChangeRing}, it links entries backward in time.
  */
 final class ColumnIndex {
     private static final int SLOTS_PER_BUCKET = 4;
+    private static final int BATCH_SIZE = 64;
 
     private final ChangeRing ring;
     private final int slotMask;
@@ -26,6 +29,8 @@ final class ColumnIndex {
     private final long[] previousInBucket;
     private final BucketHeads buckets;
     private final ByteWriter keys = new ByteWriter(64);
+    private final long[] batchSequences = new long[BATCH_SIZE];
+    private final int[] batchHashes = new int[BATCH_SIZE];
     private int[] columns = {};
     private long oldestEntry = 1;
     private long nextEntry = 1;
@@ -64,8 +69,16 @@ final class ColumnIndex {
             oldestEntry = nextEntry;
             firstSequence = minSequence;
         }
+        // Hashing comes first, so that the cache misses of consecutive buckets overlap.
+        int count = 0;
         for (int index = added.size() - 1; index >= 0; index--) {
-            addChange(added.getLong(index));
+            count = hashChange(added.getLong(index), count);
+            if (index == 0 || count + 2 > BATCH_SIZE) {
+                for (int batchIndex = 0; batchIndex < count; batchIndex++) {
+                    addEntry(batchSequences[batchIndex], batchHashes[batchIndex]);
+                }
+                count = 0;
+            }
         }
         lastSequence = ring.getNewestSequence();
         if (firstSequence > minSequence) {
@@ -73,22 +86,55 @@ final class ColumnIndex {
         }
     }
 
-    /**
-     * Passes {@code visitor} each change from {@code minSequence} on that has a key with {@code hash} before or after it,
-     * until {@code visitor} returns true. Returns whether it did.
-     */
-    boolean findChange(int hash, long minSequence, LongPredicate visitor) {
+    /** Returns whether a change from {@code minSequence} on has a key with {@code hash} before or after it. */
+    boolean containsHash(int hash, long minSequence) {
         for (long entry = buckets.getNewest(hash, nextEntry);
-                entry >= oldestEntry && sequences[getSlot(entry)] >= minSequence;
+                isAtOrAfter(entry, minSequence);
                 entry = previousInBucket[getSlot(entry)]) {
-            if (hashes[getSlot(entry)] == hash && visitor.test(sequences[getSlot(entry)])) {
+            if (hashes[getSlot(entry)] == hash) {
                 return true;
             }
         }
         return false;
     }
 
-    private void addChange(long sequence) {
+    /**
+     * Returns the primary keys of the changes from {@code minSequence} on that have the hash of one of {@code columnKeys}.
+     *
+     * <p>An entry that has a newer one with its hash and its primary key adds nothing to any search, and is unlinked. A search
+     * therefore costs the rows that changed, and not the number of their changes.
+     */
+    Set<Bytes> findPrimaryKeys(Set<Bytes> columnKeys, long minSequence, WorkBudget scanBudget) {
+        Object2IntMap<Bytes> searchesByKey = new Object2IntLinkedOpenHashMap<>();
+        int searchNumber = 0;
+        for (Bytes columnKey : columnKeys) {
+            searchNumber++;
+            int hash = columnKey.hashCode();
+            int newerSlot = -1;
+            for (long entry = buckets.getNewest(hash, nextEntry);
+                    isAtOrAfter(entry, minSequence);
+                    entry = previousInBucket[getSlot(entry)]) {
+                int slot = getSlot(entry);
+                if (hashes[slot] != hash) {
+                    newerSlot = slot;
+                } else if (searchesByKey.put(ring.getChange(sequences[slot]).readKey(), searchNumber) == searchNumber) {
+                    previousInBucket[newerSlot] = previousInBucket[slot];
+                } else {
+                    scanBudget.chargeSteps(FoldBudgets.STEPS_PER_CHANGE);
+                    newerSlot = slot;
+                }
+            }
+        }
+        return searchesByKey.keySet();
+    }
+
+    private boolean isAtOrAfter(long entry, long minSequence) {
+        return entry >= oldestEntry && sequences[getSlot(entry)] >= minSequence;
+    }
+
+    /** Adds the entries of a change to the batch, which has {@code count}, and returns the new count. */
+    private int hashChange(long sequence, int count) {
+        int newCount = count;
         EncodedChange change = ring.getChange(sequence);
         keys.reset();
         boolean hasOldKey = change.writeOldKey(keys, columns);
@@ -96,11 +142,14 @@ final class ColumnIndex {
         boolean hasNewKey = change.writeNewKey(keys, columns);
         byte[] array = keys.getArray();
         if (hasOldKey) {
-            addEntry(sequence, Bytes.computeHash(array, 0, oldEnd));
+            batchSequences[newCount] = sequence;
+            batchHashes[newCount++] = Bytes.computeHash(array, 0, oldEnd);
         }
         if (hasNewKey && !(hasOldKey && Arrays.equals(array, 0, oldEnd, array, oldEnd, keys.getLength()))) {
-            addEntry(sequence, Bytes.computeHash(array, oldEnd, keys.getLength() - oldEnd));
+            batchSequences[newCount] = sequence;
+            batchHashes[newCount++] = Bytes.computeHash(array, oldEnd, keys.getLength() - oldEnd);
         }
+        return newCount;
     }
 
     private void addEntry(long sequence, int hash) {

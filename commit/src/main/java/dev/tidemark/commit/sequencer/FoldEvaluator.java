@@ -38,7 +38,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -361,13 +360,13 @@ final class FoldEvaluator {
         }
 
         @Override
-        public IntPredicate createKeyFilter(int tableId) {
-            return tail.createKeyFilter(tableId, afterTimestamp);
+        public boolean mayHaveChangedKeys(int tableId, int[] hashes) {
+            return tail.mayHaveChangedKeys(tableId, hashes, afterTimestamp);
         }
 
         @Override
-        public IntPredicate createColumnFilter(int tableId, List<Integer> columns) {
-            return tail.createColumnFilter(tableId, columns, afterTimestamp, scanBudget);
+        public boolean mayHaveChangedColumns(int tableId, List<Integer> columns, int[] hashes) {
+            return tail.mayHaveChangedColumns(tableId, columns, hashes, afterTimestamp, scanBudget);
         }
     }
 }

@@ -1,12 +1,13 @@
 package dev.tidemark.commit.sequencer;
 
+import dev.tidemark.commit.change.EffectBuilder;
 import dev.tidemark.commit.change.InPlacePlan;
 import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.change.ResultDigest;
 import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TooLargeException;
-import dev.tidemark.commit.change.WriteExpansion;
 import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.protocol.ChangeCursor;
@@ -23,7 +24,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -108,12 +109,19 @@ final class RowFoldEvaluator {
             return null;
         }
         budgets.chargeRows(staleRows.size());
-        EffectBuilder builder = new EffectBuilder();
+        Program program = Program.decode(Objects.requireNonNull(statement.program()));
+        InPlacePlan plan = plans.getInPlacePlan(program.plan(), request, catalog);
+        StatementFold fold = new StatementFold(plan, program.context());
         if (selection instanceof Selection.ByCondition) {
-            builder.retainCurrentRows(effect);
+            fold.retainCurrentRows(effect);
         }
         try {
-            return evaluateStatement(statement, selection.tableId(), staleRows, builder, hasSuccessor);
+            for (StaleRow stale : staleRows) {
+                if (!fold.evaluateRow(stale, hasSuccessor)) {
+                    return null;
+                }
+            }
+            return fold.createEffect(statement.received());
         } catch (SqlException e) {
             return null;
         }
@@ -181,38 +189,24 @@ final class RowFoldEvaluator {
         return Objects.requireNonNullElseGet(change.readOldRow(), () -> Objects.requireNonNull(change.readNewRow()));
     }
 
-    private @Nullable EncodedEffect evaluateStatement(
-            StatementRequest statement,
-            int tableId,
-            List<StaleRow> staleRows,
-            EffectBuilder builder,
-            boolean hasSuccessor) {
-        Program program = Program.decode(Objects.requireNonNull(statement.program()));
-        InPlacePlan plan = plans.getInPlacePlan(program.plan(), request, catalog);
-        for (StaleRow stale : staleRows) {
-            Row row = stale.row();
-            Row output = row != null && stale.satisfiesCondition() ? plan.evaluateRow(row, program.context()) : null;
-            if (row != null && output != null) {
-                Row newRow = (Row) output.get(StatementPlan.Write.NEW_ROW);
-                if (!plan.preservesKeys(row, newRow)) {
-                    return null;
-                }
-                builder.addRow(
-                        tableId, new RowChange(stale.key(), row, newRow), WriteExpansion.findReturningRow(output));
-                row = newRow;
-            }
-            if (hasSuccessor) {
-                ownVersions.put(new TableKey(tableId, stale.key()), Optional.ofNullable(row));
-            }
-        }
-        return builder.matchesReceived(statement.received()) ? builder.build(plan) : null;
-    }
-
-    /** Collects the new effect of one statement. */
-    private final class EffectBuilder {
+    /** Computes the new effect of one statement. */
+    private final class StatementFold {
+        private final InPlacePlan plan;
+        private final StatementContext context;
+        private final EffectBuilder builder;
         private final ByteWriter changes = new ByteWriter(256);
         private final List<Update> resultRows = new ArrayList<>(1);
-        private long rowCount;
+
+        /** Those of the row that is being evaluated. */
+        private final List<TableUpdate> updates = new ArrayList<>(2);
+
+        private long retainedRowCount;
+
+        StatementFold(InPlacePlan plan, StatementContext context) {
+            this.plan = plan;
+            this.context = context;
+            builder = new EffectBuilder(plan.getTable(), this::addResultRow, updates::add);
+        }
 
         /** Copies the changes and the result rows that {@code effect} has for rows that are not stale. */
         void retainCurrentRows(EncodedEffect effect) {
@@ -223,7 +217,7 @@ final class RowFoldEvaluator {
                                 cursor.getTableId(), cursor.getChange().readKey(), request.readTimestamp())
                         == null) {
                     cursor.copyWithHeader(changes);
-                    rowCount++;
+                    retainedRowCount++;
                     if (!previousRows.isEmpty()) {
                         resultRows.add(previousRows.get(index));
                     }
@@ -231,32 +225,56 @@ final class RowFoldEvaluator {
             }
         }
 
-        void addRow(int tableId, RowChange change, @Nullable Row resultRow) {
-            rowCount++;
-            evaluatedBytes -= changes.getLength();
-            if (!Objects.equals(change.oldRow(), change.newRow())) {
-                ChangeCursor.write(changes, tableId, change);
+        /** Returns false if the statement changes another key than that of {@code stale}, such as one of a unique constraint. */
+        boolean evaluateRow(StaleRow stale, boolean hasSuccessor) {
+            int tableId = plan.getTable().id();
+            Row row = stale.row();
+            Row output = row != null && stale.satisfiesCondition() ? plan.evaluateRow(row, context) : null;
+            if (output != null) {
+                updates.clear();
+                builder.addOutput(output, 1);
+                for (TableUpdate update : updates) {
+                    if (update.tableId() != tableId || !update.key().equals(stale.key())) {
+                        return false;
+                    }
+                    row = update.diff() > 0 ? update.row() : null;
+                }
+                if (!Objects.equals(stale.row(), row)) {
+                    int startLength = changes.getLength();
+                    ChangeCursor.write(changes, tableId, new RowChange(stale.key(), stale.row(), row));
+                    countBytes(changes.getLength() - startLength);
+                }
             }
-            evaluatedBytes += changes.getLength();
-            if (resultRow != null) {
-                resultRows.add(new Update(resultRow, 1));
-                evaluatedBytes += resultRow.getEncoded().length;
+            if (hasSuccessor) {
+                ownVersions.put(new TableKey(tableId, stale.key()), Optional.ofNullable(row));
             }
-            if (evaluatedBytes > MAX_EVALUATED_BYTES) {
-                throw new TooLargeException();
-            }
+            return true;
         }
 
-        boolean matchesReceived(@Nullable ReceivedResult received) {
-            return received == null
-                    || received.digest() == null
-                    || received.digest().equals(ResultDigest.compute(rowCount, resultRows));
-        }
-
-        EncodedEffect build(InPlacePlan plan) {
+        /** Returns null if the result is not the {@code received} one. */
+        @Nullable
+        EncodedEffect createEffect(@Nullable ReceivedResult received) {
+            long rowCount = retainedRowCount + builder.getRowCount();
+            if (received != null
+                    && received.digest() != null
+                    && !received.digest().equals(ResultDigest.compute(rowCount, resultRows))) {
+                return null;
+            }
             return new EncodedEffect(
                     Bytes.wrap(changes.toByteArray()),
                     plan.createOutput(rowCount, resultRows).encode());
+        }
+
+        private void addResultRow(Row row, long diff) {
+            resultRows.add(new Update(row, diff));
+            countBytes(row.getEncoded().length);
+        }
+
+        private void countBytes(int byteCount) {
+            evaluatedBytes += byteCount;
+            if (evaluatedBytes > MAX_EVALUATED_BYTES) {
+                throw new TooLargeException();
+            }
         }
     }
 }

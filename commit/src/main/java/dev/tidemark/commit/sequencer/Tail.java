@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -102,27 +101,34 @@ final class Tail {
 
     /** Returns whether a row whose primary key has the hash {@code keyHash} may have changed after {@code afterTimestamp}. */
     boolean mayHaveChangedKey(int tableId, int keyHash, long afterTimestamp) {
-        return createKeyFilter(tableId, afterTimestamp).test(keyHash);
+        return lacksAnyChange(tableId, afterTimestamp)
+                || ring.containsHash(tableId, keyHash, ring.findFirstSequenceAfter(afterTimestamp));
     }
 
-    /** Returns {@link #mayHaveChangedKey} for many hashes. It is valid until the next change is appended. */
-    IntPredicate createKeyFilter(int tableId, long afterTimestamp) {
-        if (lacksAnyChange(tableId, afterTimestamp)) {
-            return _ -> true;
+    /** The same for any of {@code keyHashes}, which it overwrites. */
+    boolean mayHaveChangedKeys(int tableId, int[] keyHashes, long afterTimestamp) {
+        if (keyHashes.length == 1) {
+            return mayHaveChangedKey(tableId, keyHashes[0], afterTimestamp);
         }
-        long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
-        return keyHash -> ring.containsHash(tableId, keyHash, minSequence);
+        return lacksAnyChange(tableId, afterTimestamp)
+                || ring.containsAnyHash(tableId, keyHashes, ring.findFirstSequenceAfter(afterTimestamp));
     }
 
-    /** The same for a row whose {@code columns} have a key with a given hash before or after the change. */
-    IntPredicate createColumnFilter(int tableId, List<Integer> columns, long afterTimestamp, WorkBudget scanBudget) {
+    /** The same for a row whose {@code columns} have a key with one of {@code keyHashes} before or after the change. */
+    boolean mayHaveChangedColumns(
+            int tableId, List<Integer> columns, int[] keyHashes, long afterTimestamp, WorkBudget scanBudget) {
         if (!mayHaveChangedTable(tableId, afterTimestamp)) {
-            return _ -> false;
+            return false;
         }
         long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
         ColumnIndex index =
                 lacksAnyChange(tableId, afterTimestamp) ? null : findIndex(tableId, columns, minSequence, scanBudget);
-        return keyHash -> index == null || index.findChange(keyHash, minSequence, _ -> true);
+        for (int keyHash : keyHashes) {
+            if (index == null || index.containsHash(keyHash, minSequence)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether the table has changes after {@code afterTimestamp} that were staged or have been evicted. */
@@ -231,17 +237,7 @@ final class Tail {
         if (index == null) {
             return null;
         }
-        Set<Bytes> primaryKeys = new LinkedHashSet<>();
-        for (Bytes key : equal.keys()) {
-            index.findChange(key.hashCode(), minSequence, sequence -> {
-                if (!ring.isIntermediate(sequence, minSequence)) {
-                    scanBudget.chargeSteps(FoldBudgets.STEPS_PER_CHANGE);
-                    primaryKeys.add(ring.getChange(sequence).readKey());
-                }
-                return false;
-            });
-        }
-        return primaryKeys;
+        return index.findPrimaryKeys(equal.keys(), minSequence, scanBudget);
     }
 
     /** Returns an index that holds the table's changes from {@code minSequence} on, or null if they are too few for one. */

@@ -17,6 +17,7 @@ import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,24 @@ class TailTest {
         assertThat(countExactAnswers(new Tail(0, 120 << 10), new Random(seed))).isEqualTo(200);
     }
 
+    /** The ring has 64 buckets, so searches visit several changes. */
+    @Property(seed = "1", tries = 300)
+    void findsAChangeOfAnyOfSeveralKeys(@ForAll long seed) {
+        Random random = new Random(seed);
+        Tail tail = new Tail(0, 64 << 10);
+        for (long id = 1; id <= 200; id++) {
+            appendChange(tail, id, new RowChange(KeyCodec.encode(id), null, Row.of(id, id)));
+        }
+        long afterTimestamp = random.nextInt(201);
+        long[] ids = random.longs(random.nextInt(12), 0, 1_000).toArray();
+        int[] hashes = Arrays.stream(ids)
+                .mapToInt(id -> KeyCodec.encode(id).hashCode())
+                .toArray();
+
+        assertThat(tail.mayHaveChangedKeys(TABLE.id(), hashes, afterTimestamp))
+                .isEqualTo(Arrays.stream(ids).anyMatch(id -> id > afterTimestamp && id <= 200));
+    }
+
     @Test
     void keepsApartKeysWithTheSameHash() {
         Map<Integer, Long> idsByHash = new HashMap<>();
@@ -163,8 +182,11 @@ class TailTest {
 
             int afterTimestamp = Math.max(0, timestamp - random.nextInt(20));
             int column = random.nextInt(2);
-            KeyCondition condition =
-                    new KeyCondition.Equal(List.of(column), Set.of(KeyCodec.encode(column == 0 ? id : 1L)));
+            KeyCondition condition = new KeyCondition.Equal(
+                    List.of(column),
+                    column == 0
+                            ? Set.of(KeyCodec.encode(id))
+                            : Set.of(KeyCodec.encode(1L), KeyCodec.encode(2L + random.nextInt(3))));
             List<Update> expected = new ArrayList<>();
             state.values().stream().filter(condition::matches).forEach(match -> expected.add(new Update(match, 1)));
             states.get(afterTimestamp).values().stream()

@@ -11,6 +11,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.optimizer.LookupPaths;
 import dev.tidemark.sql.plan.AccessPath;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,12 +22,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Builds the {@link ReadSpec}s of one scan. Any thread may use it.
  *
- * <p>For a load by keys it uses the index prefix that consists of the key columns and of columns that the access path
+ * <p>For a load by keys it uses the index prefix that consists of the key columns and of columns that the access path or the filter
  * fixes.
  */
 final class TableAccess {
     private final TableDefinition table;
     private final AccessPathEvaluator access;
+
+    /** Has the values of {@link #equalityColumns}, which complete the keys of a look-up. */
+    private final AccessPathEvaluator lookupAccess;
+
     private final List<Integer> equalityColumns;
     private final @Nullable Expression filter;
     private final List<Integer> keyColumns;
@@ -38,7 +43,9 @@ final class TableAccess {
     TableAccess(TableDefinition table, AccessPath path, @Nullable Expression filter, List<Integer> keyColumns) {
         this.table = table;
         this.access = new AccessPathEvaluator(path);
-        this.equalityColumns = path.getEqualityColumns();
+        AccessPath lookupPath = LookupPaths.addFilterEqualities(table, path, filter, keyColumns);
+        this.lookupAccess = lookupPath == path ? access : new AccessPathEvaluator(lookupPath);
+        this.equalityColumns = lookupPath.getEqualityColumns();
         this.filter = filter;
         this.guards = table.kind() != TableKind.BASE
                 ? List.of()
@@ -46,7 +53,7 @@ final class TableAccess {
                         .filter(ColumnSets::readsNoColumn)
                         .toList();
         this.keyColumns = keyColumns;
-        this.lookupColumns = keyColumns.isEmpty() ? List.of() : findIndexPrefix(table, path, keyColumns);
+        this.lookupColumns = keyColumns.isEmpty() ? List.of() : findIndexPrefix(table, lookupPath, keyColumns);
     }
 
     /** Returns whether {@code path} names complete primary keys, so that it selects few rows. */
@@ -97,7 +104,7 @@ final class TableAccess {
             values.add(
                     keyColumns.contains(column)
                             ? List.of()
-                            : access.evaluateCandidates(equalityColumns.indexOf(column), Row.EMPTY, context));
+                            : lookupAccess.evaluateCandidates(equalityColumns.indexOf(column), Row.EMPTY, context));
         }
         for (Row key : keys) {
             for (int index = 0; index < positions.size(); index++) {

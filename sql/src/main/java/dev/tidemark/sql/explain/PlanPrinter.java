@@ -14,6 +14,7 @@ import dev.tidemark.sql.expression.ExpressionPrinter;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.optimizer.CorrelatedAccess;
+import dev.tidemark.sql.optimizer.LookupPaths;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
@@ -169,7 +170,8 @@ public final class PlanPrinter {
         List<String> details = new ArrayList<>(formatAccessPath(access, names, List.of()));
         List<Integer> keyColumns = access.getColumns();
         String method = keyColumns.equals(access.getEqualityColumns()) ? "Key lookup" : "Range scan";
-        List<Integer> lookupColumns = findLookupColumns(table, access, joinKeysByScan.getOrDefault(scan, List.of()));
+        List<Integer> lookupColumns =
+                findLookupColumns(table, access, filter, joinKeysByScan.getOrDefault(scan, List.of()));
         CorrelatedPath correlated = correlatedPathsByScan.get(scan);
         if (correlated != null) {
             lookupColumns = correlated.paths().getFirst().getColumns();
@@ -200,11 +202,14 @@ public final class PlanPrinter {
 
     /** Returns the best index prefix that join keys complete, or no columns if the access path is used as it is. */
     private static List<Integer> findLookupColumns(
-            TableDefinition table, AccessPath access, List<Integer> joinColumns) {
+            TableDefinition table, AccessPath access, @Nullable Expression filter, List<Integer> joinColumns) {
         List<Integer> fixed = access.getEqualityColumns();
         return !fixed.isEmpty() && fixed.equals(table.primaryKey())
                 ? List.of()
-                : table.findKeyPrefix(fixed, joinColumns);
+                : table.findKeyPrefix(
+                        LookupPaths.addFilterEqualities(table, access, filter, joinColumns)
+                                .getEqualityColumns(),
+                        joinColumns);
     }
 
     private void traceJoinKeys(Plan plan, List<Integer> columns) {

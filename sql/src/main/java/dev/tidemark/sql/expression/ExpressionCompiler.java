@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles expressions to trees of closures. Compilation costs about one allocation per node. */
@@ -170,15 +171,29 @@ public final class ExpressionCompiler {
 
     /** A tuple of exactly the input's columns returns the input row, which keeps its encoding. */
     private static Evaluator compileTuple(List<Expression> elements) {
-        Evaluator[] evaluators = compileAll(elements);
-        for (int index = 0; index < evaluators.length; index++) {
-            if (!(Expressions.stripRelabeling(elements.get(index)) instanceof Expression.Column column
-                    && column.index() == index)) {
-                return (row, context) -> Row.of(evaluateAll(evaluators, row, context));
+        int[] columns = elements.stream().mapToInt(Expressions::findColumn).toArray();
+        int width = columns.length;
+        if (!IntStream.range(0, width).allMatch(index -> columns[index] == index)) {
+            return compileElements(elements, columns);
+        }
+        return (row, _) -> row.getWidth() == width ? row : row.slice(0, width);
+    }
+
+    /** Copies the elements that have an index in {@code columns} from the input row. Only the tuple as a whole is metered for those. */
+    private static Evaluator compileElements(List<Expression> elements, int[] columns) {
+        Evaluator[] evaluators = new Evaluator[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            if (columns[index] < 0) {
+                evaluators[index] = compile(elements.get(index));
             }
         }
-        int width = evaluators.length;
-        return (row, _) -> row.getWidth() == width ? row : row.slice(0, width);
+        return (row, context) -> {
+            @Nullable Object[] values = new Object[columns.length];
+            for (int index = 0; index < values.length; index++) {
+                values[index] = columns[index] < 0 ? evaluators[index].evaluate(row, context) : row.get(columns[index]);
+            }
+            return Row.of(values);
+        };
     }
 
     private static Evaluator compileRaise(Expression.Raise raise) {

@@ -276,7 +276,7 @@ final class AccessPathSelector {
         return equality instanceof Restriction.OneOf oneOf ? oneOf.values().size() : ASSUMED_ARRAY_LENGTH;
     }
 
-    private static Expression createCandidates(Restriction equality) {
+    static Expression createCandidates(Restriction equality) {
         return equality instanceof Restriction.InArray inArray
                 ? inArray.array()
                 : Expressions.foldConstants(new Expression.Tuple(

@@ -108,6 +108,7 @@ class SelectiveStatementTest {
             range within a join key | INSERT INTO reroutes SELECT p.id, depot FROM holds h JOIN parcels p ON p.depot = h.priority AND p.position BETWEEN h.id AND h.id + 9 WHERE h.id = ?
             correlated range without a key | UPDATE shipments s SET dock = (SELECT count(*) FROM parcels p WHERE p.id > s.id AND p.id < s.id + 9) WHERE truck_id = ?
             join on an OR     | INSERT INTO reroutes SELECT s.id, dock FROM holds h JOIN shipments s ON s.id = h.id OR s.id = h.shipment_id WHERE h.id = ?
+            join key and a value | UPDATE parcels p SET position = position WHERE id = ? AND NOT EXISTS (SELECT FROM parcels q WHERE q.depot = p.depot AND q.position = 7)
             maximum           | INSERT INTO reroutes SELECT max(truck_id) FROM shipments
             """)
     void readsOnlyWhatItTouches(String shape, String text) throws SQLException {
