@@ -80,6 +80,10 @@ final class FoldEvaluator {
             return new Result(effects, request.error(), List.of(), 0);
         }
 
+        boolean hasChanges() {
+            return effects.stream().anyMatch(effect -> effect.changes().getLength() > 0);
+        }
+
         List<Effect> decodeEffects() {
             return effects.stream().map(EncodedEffect::decode).toList();
         }
@@ -193,11 +197,14 @@ final class FoldEvaluator {
     /** A query sees the changes of its own transaction, so a fold that alters those can alter its result. */
     private static boolean changesValidatedRead(CommitRequest request, Result result, FoldBudgets budgets) {
         List<ReadSpec> specs = request.reads().validated();
+        if (specs.isEmpty()) {
+            return false;
+        }
         if (result.corrections().stream()
                 .anyMatch(chunk -> specs.stream().anyMatch(spec -> spec.tableId() == chunk.tableId()))) {
             return true;
         }
-        for (int index = 0; !specs.isEmpty() && index < result.effects().size(); index++) {
+        for (int index = 0; index < result.effects().size(); index++) {
             EncodedEffect previous = request.statements().get(index).effect();
             EncodedEffect current = result.effects().get(index);
             if (previous == null) {

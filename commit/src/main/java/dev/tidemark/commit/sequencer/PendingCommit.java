@@ -12,18 +12,36 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param sequence increases in the order of arrival at the sequencer
  * @param deferredEffects the effects for which it was last deferred, or none before that
+ * @param awaitsReservation whether it could not be folded, and waits only for a reservation of its own
+ * @param handOverCount 0, or the number of consecutive hand-overs by which it has got its reservation
  */
 record PendingCommit(
         CommitRequest request,
         CompletableFuture<SequencerResponse> recipient,
         long sequence,
-        List<Effect> deferredEffects) {
-    /** Deferred commits run before transactions that may want the next reservation, and those run oldest first. */
-    static final Comparator<PendingCommit> RESUME_ORDER = Comparator.<PendingCommit>comparingLong(pending ->
+        List<Effect> deferredEffects,
+        boolean awaitsReservation,
+        int handOverCount) {
+    /** After the successors of a holder, deferred commits run before transactions that may want the next reservation, and those run oldest first. */
+    static final Comparator<PendingCommit> RESUME_ORDER = Comparator.<PendingCommit>comparingInt(
+                    pending -> -pending.handOverCount)
+            .thenComparingLong(pending ->
                     pending.request.reservation() == null ? Long.MIN_VALUE : pending.request.arrivalTimestamp())
             .thenComparingLong(PendingCommit::sequence);
 
+    PendingCommit(CommitRequest request, CompletableFuture<SequencerResponse> recipient, long sequence) {
+        this(request, recipient, sequence, List.of(), false, 0);
+    }
+
     PendingCommit withDeferredEffects(List<Effect> effects) {
-        return new PendingCommit(request, recipient, sequence, effects);
+        return new PendingCommit(request, recipient, sequence, effects, awaitsReservation, 0);
+    }
+
+    PendingCommit withAwaitedReservation() {
+        return new PendingCommit(request, recipient, sequence, deferredEffects, true, 0);
+    }
+
+    PendingCommit withHandOverCount(int count) {
+        return new PendingCommit(request, recipient, sequence, deferredEffects, true, count);
     }
 }

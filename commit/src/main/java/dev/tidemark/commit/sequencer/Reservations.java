@@ -26,6 +26,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ final class Reservations {
     private static final int WIDE_REFILL_MICROS = 20;
 
     private static final long WIDE_BURST_MICROS = 200_000;
+    /** Deferred commits wait through at most this many further reservations for which they are passed over. */
+    private static final int MAX_HAND_OVER_COUNT = 2;
+
     private static final long RETRY_DELAY_MICROS = 5_000;
     private static final long WAITER_GRACE_MICROS = 100_000;
 
@@ -113,22 +117,51 @@ final class Reservations {
         return waiters;
     }
 
-    /** Grants the reservation that {@code request} asks for and returns 0, or returns how many microseconds to wait first. */
-    long tryGrant(CommitRequest request, CommitRequest.ReservationRequest terms, long nowMicros) {
+    /** Grants the reservation that {@code commit} asks for and returns 0, or returns how many microseconds to wait first. */
+    long tryGrant(PendingCommit commit, long nowMicros) {
         if (active.size() >= MAX_ACTIVE_COUNT) {
             return RETRY_DELAY_MICROS;
         }
-        Reservation reservation = new Reservation(request, terms, nowMicros);
+        Reservation reservation = new Reservation(commit, nowMicros);
         long delayMicros = 0;
         for (int tableId : reservation.wideTableIds) {
             delayMicros = Math.max(delayMicros, getWideLimiter(tableId).getDelayMicros(reservation, nowMicros));
         }
         if (delayMicros == 0) {
-            active.put(terms.ownerId(), reservation);
+            active.put(reservation.ownerId, reservation);
             reservedTableIds.addAll(reservation.selectorsByTable.keySet());
             reservation.wideTableIds.forEach(tableId -> getWideLimiter(tableId).start());
         }
         return delayMicros;
+    }
+
+    /**
+     * Chooses the successors of the holder {@code request}, which has committed: waiters that get a reservation before the deferred
+     * commits resume.
+     *
+     * <p>Concurrent claims of the same rows all have changes when they arrive, but after the first has committed the others have none,
+     * and can catch up together. Statements that all keep their changes must instead run one by one. One successor shows which is
+     * the case: if a holder commits no change, every waiter succeeds it.
+     */
+    void handOverReservation(CommitRequest request, boolean hasChanges) {
+        Reservation reservation = Objects.requireNonNull(
+                active.get(Objects.requireNonNull(request.reservation()).ownerId()));
+        int count = hasChanges ? reservation.handOverCount + 1 : MAX_HAND_OVER_COUNT;
+        if (!reservation.wideTableIds.isEmpty()
+                || request.stage() != null
+                || reservation.handOverCount == MAX_HAND_OVER_COUNT
+                || (hasChanges && reservation.handOverCount > 0)) {
+            return;
+        }
+        List<PendingCommit> successors = reservation.waiters.stream()
+                .filter(waiter ->
+                        waiter.awaitsReservation() && waiter.request().stage() == null && !isHeldBy(waiter.request()))
+                .sorted(PendingCommit.RESUME_ORDER)
+                .limit(hasChanges ? 1 : Math.max(1, MAX_ACTIVE_COUNT - active.size()))
+                .toList();
+        Set<Long> sequences = successors.stream().map(PendingCommit::sequence).collect(Collectors.toSet());
+        reservation.waiters.removeIf(waiter -> sequences.contains(waiter.sequence()));
+        successors.forEach(waiter -> resumable.add(waiter.withHandOverCount(count)));
     }
 
     /** Ends the reservation of {@code request}, and returns whether it had one. */
@@ -212,12 +245,16 @@ final class Reservations {
         private final long arrivalTimestamp;
         private final long grantMicros;
         private final long expiryMicros;
+        private final int handOverCount;
         private final Map<Integer, Predicate<Row>> selectorsByTable = new HashMap<>();
         private final Set<Integer> wideTableIds = new TreeSet<>();
         private final List<PendingCommit> waiters = new ArrayList<>(0);
         private final @Nullable ReadSpec headHint;
 
-        Reservation(CommitRequest request, CommitRequest.ReservationRequest terms, long nowMicros) {
+        Reservation(PendingCommit commit, long nowMicros) {
+            CommitRequest request = commit.request();
+            CommitRequest.ReservationRequest terms = Objects.requireNonNull(request.reservation());
+            handOverCount = commit.handOverCount();
             ownerId = terms.ownerId();
             arrivalTimestamp = request.arrivalTimestamp();
             grantMicros = nowMicros;

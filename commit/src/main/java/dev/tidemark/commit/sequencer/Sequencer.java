@@ -1,6 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.cluster.Topology;
@@ -94,7 +95,7 @@ public final class Sequencer {
                 plans.registerAll(commit.plans());
                 foldEvaluator.addRefill(commit, entryWriter.getState().catalog());
                 boolean isResuming = reservations.hasResumable();
-                orderCommit(new PendingCommit(commit, recipient, commitRequestCount++, List.of()), Origin.GATEWAY);
+                orderCommit(new PendingCommit(commit, recipient, commitRequestCount++), Origin.GATEWAY);
                 if (!isResuming) {
                     resumeDeferredCommits();
                 }
@@ -195,29 +196,13 @@ public final class Sequencer {
     }
 
     private void orderCommit(PendingCommit pending, Origin origin) {
-        boolean isResumed = origin == Origin.RESERVATION;
         CommitRequest request = pending.request();
         SequencerResponse response = checkPreconditions(request);
         if (response == null && mustWaitForOlderStage(request)) {
             response = createMismatch(false, StageCommitQueue.RETRY_DELAY_MICROS);
         }
-        // A request that would only be deferred again is not folded.
-        boolean mayWait = isResumed || request.reads().head() != null;
-        if (response == null && !(mayWait && reservations.tryDefer(pending, pending.deferredEffects()))) {
-            FoldEvaluator.Result result;
-            if (origin == Origin.GATEWAY && foldEvaluator.isValidByHashes(request)) {
-                result = FoldEvaluator.Result.ofUnchanged(request);
-            } else if (origin == Origin.GATEWAY && mustQueueFold(request)) {
-                metrics.queuedFolds().increment();
-                foldQueue.add(pending);
-                return;
-            } else {
-                result = foldEvaluator.foldRequest(request, entryWriter.getState(), entryWriter.getLastTimestamp() + 1);
-            }
-            response = result == null ? handleMismatch(pending, isResumed) : commitUnlessDeferred(pending, result);
-        }
+        response = response == null ? foldOrDefer(pending, origin) : response;
         if (response == null) {
-            metrics.deferrals().increment();
             return;
         }
         if (!(response instanceof Mismatch mismatch && mismatch.reserved())) {
@@ -225,6 +210,41 @@ public final class Sequencer {
         }
         stageCommits.recordResponse(request, response);
         entryWriter.sendAfterCommit(pending.recipient(), response);
+    }
+
+    /** Returns null if the request waits, for a reservation or to be folded. */
+    private @Nullable SequencerResponse foldOrDefer(PendingCommit pending, Origin origin) {
+        CommitRequest request = pending.request();
+        boolean isResumed = origin == Origin.RESERVATION;
+        if (pending.handOverCount() > 0) {
+            return grantReservation(pending);
+        }
+        // A request that would only be deferred again is not folded.
+        if ((isResumed || request.reads().head() != null) && tryDefer(pending, pending.deferredEffects())) {
+            return null;
+        }
+        if (pending.awaitsReservation()) {
+            return handleMismatch(pending, isResumed);
+        }
+        if (origin == Origin.GATEWAY && foldEvaluator.isValidByHashes(request)) {
+            return commitUnlessDeferred(pending, FoldEvaluator.Result.ofUnchanged(request));
+        }
+        if (origin == Origin.GATEWAY && mustQueueFold(request)) {
+            metrics.queuedFolds().increment();
+            foldQueue.add(pending);
+            return null;
+        }
+        FoldEvaluator.Result result =
+                foldEvaluator.foldRequest(request, entryWriter.getState(), entryWriter.getLastTimestamp() + 1);
+        return result == null ? handleMismatch(pending, isResumed) : commitUnlessDeferred(pending, result);
+    }
+
+    private boolean tryDefer(PendingCommit pending, List<Effect> effects) {
+        boolean isDeferred = reservations.tryDefer(pending, effects);
+        if (isDeferred) {
+            metrics.deferrals().increment();
+        }
+        return isDeferred;
     }
 
     /** The holder of a reservation never waits, because other commits wait for it. */
@@ -279,11 +299,13 @@ public final class Sequencer {
     /** Returns null if the request must wait for a reservation to end. */
     private @Nullable SequencerResponse commitUnlessDeferred(PendingCommit pending, FoldEvaluator.Result result) {
         CommitRequest request = pending.request();
-        if (reservations.mayCover(request, result.effects())
-                && reservations.tryDefer(pending, result.decodeEffects())) {
+        if (reservations.mayCover(request, result.effects()) && tryDefer(pending, result.decodeEffects())) {
             return null;
         }
         List<Long> timestamps = entryWriter.appendTransactions(request, result);
+        if (reservations.isHeldBy(request)) {
+            reservations.handOverReservation(request, result.hasChanges());
+        }
         metrics.transactions().increment(timestamps.size());
         if (request.locks() != null && !timestamps.isEmpty()) {
             locks.recordCommit(request.locks(), timestamps.getFirst());
@@ -313,16 +335,21 @@ public final class Sequencer {
                                 request, entryWriter.getState().catalog()))) {
             return createMismatch(false, 0);
         }
+        // The refill of another request can make one with a queue head foldable.
+        PendingCommit waiter = request.reads().head() == null ? pending.withAwaitedReservation() : pending;
         // The commits that the previous reservation deferred go first, or consecutive reservations could starve them.
         if (releaseReservation(request) || (!isResumed && reservations.hasResumable())) {
-            reservations.addResumable(pending);
+            metrics.deferrals().increment();
+            reservations.addResumable(waiter);
             return null;
         }
-        if (reservations.tryDefer(
-                pending, FoldEvaluator.Result.ofUnchanged(request).decodeEffects())) {
-            return null;
-        }
-        long delayMicros = reservations.tryGrant(request, terms, clock.getMonotonicMicros());
+        return tryDefer(waiter, FoldEvaluator.Result.ofUnchanged(request).decodeEffects())
+                ? null
+                : grantReservation(pending);
+    }
+
+    private SequencerResponse grantReservation(PendingCommit pending) {
+        long delayMicros = reservations.tryGrant(pending, clock.getMonotonicMicros());
         metrics.reservations().increment(delayMicros == 0 ? 1 : 0);
         return createMismatch(delayMicros == 0, delayMicros);
     }

@@ -157,6 +157,7 @@ final class SequencerFixture implements SequencerClock {
         private long catalogVersion = 1;
         private int followerCount;
         private boolean skipsProbe;
+        private boolean hasChanges = true;
         private CommitRequest.StageCommit stage;
         private CommitRequest.ReservationRequest reservation;
 
@@ -177,6 +178,11 @@ final class SequencerFixture implements SequencerClock {
         /** Adds empty transactions that share the outcome row of the first. */
         RequestDraft withFollowers(int count) {
             followerCount = count;
+            return this;
+        }
+
+        RequestDraft withoutChanges() {
+            hasChanges = false;
             return this;
         }
 
@@ -214,7 +220,7 @@ final class SequencerFixture implements SequencerClock {
         }
 
         CommitRequest buildRequest() {
-            List<TableChanges> changes = stage != null
+            List<TableChanges> changes = stage != null || !hasChanges
                     ? List.of()
                     : List.of(new TableChanges(
                             TABLE.id(),

@@ -265,6 +265,53 @@ class SequencerTest {
     }
 
     @Test
+    void waitersCatchUpTogetherOnceASuccessorHasCommittedNoChange() {
+        List<CompletableFuture<SequencerResponse>> waiters = queueForReservation(2, 3, 4);
+        CompletableFuture<SequencerResponse> deferred = log.draftInsert(1).submit();
+
+        assertResponse(log.draftInsert(1).withRead(selectKey(1)).withReservation(1), Committed.class);
+        assertThat(waiters).map(SequencerTest::hasReservation).containsExactly(true, false, false);
+
+        assertResponse(log.draftInsert(1).withoutChanges().withReservation(2), Committed.class);
+        assertThat(waiters).allMatch(SequencerTest::hasReservation);
+
+        CompletableFuture<SequencerResponse> lateWaiter = log.draftInsert(1)
+                .withRead(selectKey(1))
+                .withReadTimestamp(0)
+                .withReservation(5)
+                .submit();
+        assertResponse(log.draftInsert(1).withoutChanges().withReservation(4), Committed.class);
+        assertThat(List.of(deferred, lateWaiter)).noneMatch(CompletableFuture::isDone);
+        assertResponse(log.draftInsert(1).withoutChanges().withReservation(3), Committed.class);
+        assertThat(deferred.getNow(null)).as("after two hand-overs").isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void waitersThatKeepTheirChangesReserveOneByOne() {
+        List<CompletableFuture<SequencerResponse>> waiters = queueForReservation(2, 3, 4);
+        CompletableFuture<SequencerResponse> deferred = log.draftInsert(1).submit();
+
+        assertResponse(log.draftInsert(1).withRead(selectKey(1)).withReservation(1), Committed.class);
+        assertResponse(log.draftInsert(1).withRead(selectKey(1)).withReservation(2), Committed.class);
+
+        assertThat(deferred.getNow(null)).isInstanceOf(Committed.class);
+        assertThat(waiters).map(SequencerTest::hasReservation).containsExactly(true, true, false);
+    }
+
+    /** Reserves the key 1 for the owner 1, and submits a stale request that reads and writes it for each of {@code ownerIds}. */
+    private List<CompletableFuture<SequencerResponse>> queueForReservation(long... ownerIds) {
+        List<RequestDraft> drafts = LongStream.of(ownerIds)
+                .mapToObj(ownerId -> log.draftInsert(1).withRead(selectKey(1)).withReservation(ownerId))
+                .toList();
+        reserve(selectKey(1), 1);
+        return drafts.stream().map(RequestDraft::submit).toList();
+    }
+
+    private static boolean hasReservation(CompletableFuture<SequencerResponse> response) {
+        return response.getNow(null) instanceof Mismatch mismatch && mismatch.reserved();
+    }
+
+    @Test
     void requestFromBeforeStagedCommitGetsNoReservation() {
         long stageId = log.openStage();
         RequestDraft earlier = log.draftInsert(1).withRead(selectAll()).withReservation(7);
