@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
