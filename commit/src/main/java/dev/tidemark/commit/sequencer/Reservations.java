@@ -46,6 +46,10 @@ final class Reservations {
     private static final int MAX_HAND_OVER_COUNT = 2;
 
     private static final long RETRY_DELAY_MICROS = 5_000;
+
+    /** A bucket can stay empty for 10 s, and an attempt without a reservation often succeeds long before that. */
+    private static final long MAX_RETRY_DELAY_MICROS = 100_000;
+
     private static final long WAITER_GRACE_MICROS = 100_000;
 
     private final Map<Long, Reservation> active = new LinkedHashMap<>();
@@ -216,7 +220,8 @@ final class Reservations {
             if (isFirst && !inUse && !isPaused) {
                 return 0;
             }
-            long delayMicros = isPaused ? availableMicros - nowMicros : RETRY_DELAY_MICROS;
+            long delayMicros =
+                    isPaused ? Math.min(availableMicros - nowMicros, MAX_RETRY_DELAY_MICROS) : RETRY_DELAY_MICROS;
             if (isFirst) {
                 oldestWaiter = candidate;
                 waiterExpiryMicros = nowMicros + delayMicros + WAITER_GRACE_MICROS;

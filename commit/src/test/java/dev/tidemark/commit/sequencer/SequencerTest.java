@@ -403,6 +403,7 @@ class SequencerTest {
             assertThat(mismatch.reserved() || reservedMicros >= 200_000)
                     .as("reserved without a delay during the burst")
                     .isTrue();
+            assertThat(mismatch.retryDelayMicros()).isLessThanOrEqualTo(100_000);
             long durationMicros = mismatch.reserved() ? 10_000 : mismatch.retryDelayMicros();
             log.draftInsert(2).submit();
             log.advanceClock(durationMicros);
@@ -418,6 +419,8 @@ class SequencerTest {
         for (; mismatch.reserved(); mismatch = provokeMismatch(selectAll(), 7)) {
             log.draftInsert(2).submit();
             log.advanceClock(10_000);
+            // The bucket then runs out so slowly that it recovers within one retry delay.
+            log.advanceClock(140_000);
         }
         log.advanceClock(mismatch.retryDelayMicros());
         assertThat(provokeMismatch(selectAll(), 8).reserved())
