@@ -37,6 +37,9 @@ public final class LeaderClient {
     private static final long TICK_MILLIS = 10;
     private static final long SLOW_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PROBE_TIMEOUT_MILLIS = 250;
+
+    /** A leader that answers other calls is probed only this often, or the probes would add to the load that slows it. */
+    private static final long BUSY_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     /** A leader that resumes from a pause just as the direct probe times out must not seem to be cut off. */
     private static final long RELAYED_PROBE_TIMEOUT_MILLIS = PROBE_TIMEOUT_MILLIS / 2;
 
@@ -60,6 +63,8 @@ public final class LeaderClient {
     /** The leader that each replica named in its last answer to a probe, unless a probe has failed since. */
     private final Map<NodeAddress, NodeAddress> followedLeaders = new HashMap<>();
 
+    private volatile long lastResponseNanos = System.nanoTime();
+    private long lastProbeNanos = System.nanoTime();
     private long leaderTerm;
     private boolean tickScheduled;
 
@@ -131,9 +136,12 @@ public final class LeaderClient {
                     .filter(call -> call.getRemainingMillis(nowNanos) <= 0)
                     .toList();
             expiredCalls.forEach(unsentCalls::remove);
-            needsProbe = relay != null
-                    || !unsentCalls.isEmpty()
-                    || (!sentCalls.isEmpty() && nowNanos - sentCalls.iterator().next().startNanos > SLOW_CALL_NANOS);
+            boolean hasSlowCall =
+                    !sentCalls.isEmpty() && nowNanos - sentCalls.iterator().next().startNanos > SLOW_CALL_NANOS;
+            boolean isProbeDue = nowNanos - lastResponseNanos > SLOW_CALL_NANOS
+                    || nowNanos - lastProbeNanos > BUSY_PROBE_INTERVAL_NANOS;
+            needsProbe = !unsentCalls.isEmpty() || ((relay != null || hasSlowCall) && isProbeDue);
+            lastProbeNanos = needsProbe ? nowNanos : lastProbeNanos;
             if (!unsentCalls.isEmpty() || !sentCalls.isEmpty()) {
                 scheduleTick();
             }
@@ -265,6 +273,7 @@ public final class LeaderClient {
                     : transport.call(target, endpoint, request, remainingMillis);
             attempt.whenComplete((response, failure) -> {
                 if (failure == null) {
+                    lastResponseNanos = System.nanoTime();
                     unregister(false);
                     result.complete(response);
                 } else {
