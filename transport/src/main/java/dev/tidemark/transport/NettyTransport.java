@@ -54,7 +54,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
      * Creates a transport that can call other nodes, and that accepts their calls after {@link #listen}.
      *
      * @param localAddress the address by which other nodes know this one
-     * @param threadCount the event loops of the interactive lane; the other lanes get a fraction of it
+     * @param threadCount the event loops of the interactive lane; the other lanes get at most as many
      */
     public NettyTransport(NodeAddress localAddress, int threadCount, PeerOptions options) {
         this.localAddress = localAddress;
@@ -220,7 +220,12 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
             return interactiveLoops;
         }
         return new MultiThreadIoEventLoopGroup(
-                lane == Lane.CONTROL ? 1 : Math.max(1, interactiveLoops.executorCount() / 2),
+                switch (lane) {
+                    case CONTROL -> 1;
+                    // These compress and encrypt a stream for each peer, and a commit or a read waits for it.
+                    case REPLICATION, FEED -> interactiveLoops.executorCount();
+                    case INTERACTIVE, BULK -> Math.max(1, interactiveLoops.executorCount() / 2);
+                },
                 new DefaultThreadFactory("rpc-" + getLabel(lane), true),
                 Sockets.createIoHandlerFactory());
     }
