@@ -8,7 +8,6 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.memory.MemoryContext;
-import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
@@ -286,7 +285,7 @@ public final class PlanGenerator {
                 groupColumns,
                 input instanceof Plan.Scan && !isForViews
                         ? order
-                        : RowOrder.appendColumns(
+                        : SortKey.appendColumns(
                                 order, IntStream.range(0, width).boxed().toList()),
                 createConstant(generateValue()),
                 random.nextBoolean() ? null : createConstant((long) random.nextInt(2)));

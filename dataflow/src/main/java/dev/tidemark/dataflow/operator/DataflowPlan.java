@@ -5,6 +5,7 @@ import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.physical.PhysicalPlanner;
 import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,15 +26,16 @@ public final class DataflowPlan {
     private final boolean indexed;
 
     private DataflowPlan(Plan plan, Catalog catalog) {
-        this.root = new NodeCompiler(catalog).compile(plan);
+        PhysicalPlanner.Result physical = new PhysicalPlanner(catalog).planStatement(plan);
+        this.root = new NodeCompiler(catalog).compile(physical.root());
         this.width = plan.types().size();
-        this.linear = PlanAnalysis.isLinear(plan);
-        this.stateless = linear || new PlanAnalysis(catalog).isStateless(plan);
-        this.indexed = new PlanAnalysis(catalog).isIndexedEvaluation(plan);
+        this.linear = physical.linear();
+        this.stateless = physical.stateless();
+        this.indexed = physical.indexed();
     }
 
     public static DataflowPlan compile(Plan plan, Catalog catalog) {
-        return new DataflowPlan(PlanRewrites.replaceOrdinals(plan, catalog), catalog);
+        return new DataflowPlan(plan, catalog);
     }
 
     public Dataflow start(Environment environment, Mode mode) {

@@ -13,9 +13,9 @@ import dev.tidemark.dataflow.sort.SpillStore;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.MappingCursor;
-import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -162,7 +162,7 @@ public final class Execution implements AutoCloseable {
 
     /** Returns a sort by the ascending key of {@code columns}, which is closed with this execution. */
     ExternalSort createSort(List<Integer> columns) {
-        return new ExternalSort(RowOrder.appendColumns(List.of(), columns), createStore());
+        return new ExternalSort(SortKey.appendColumns(List.of(), columns), createStore());
     }
 
     /** Returns {@code updates} in the ascending order of the key of {@code columns}. */

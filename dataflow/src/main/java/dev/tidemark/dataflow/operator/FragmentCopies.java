@@ -10,6 +10,7 @@ import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.LinearPlan;
@@ -36,7 +37,7 @@ final class FragmentCopies {
         this.access = new TableAccess(fragment.table(), scan.access(), null, keyColumns);
         List<Integer> prefix = keyColumns.isEmpty()
                 ? scan.access().getColumns()
-                : TableAccess.findIndexPrefix(fragment.table(), scan.access(), keyColumns);
+                : TableRead.findIndexPrefix(fragment.table(), scan.access(), keyColumns);
         List<TableDefinition.Index> copies = fragment.table().indexes();
         this.copy = copies.stream()
                 .filter(index -> startsWith(index, prefix))

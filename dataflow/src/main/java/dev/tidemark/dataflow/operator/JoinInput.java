@@ -5,20 +5,13 @@ import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.physical.PhysicalPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One input of a join, compiled for loading by some of the join's keys.
- *
- * @param keyPositions the positions among the join's keys of the node's key columns; empty if it can only load all rows
- * @param indexed whether a look-up costs only what it returns, so that look-ups can replace state
- * @param resumable whether the input's changes can be computed without loading it
- * @param streaming whether loading all rows yields the first without computing the others
- * @param correlatedNode the same input, for loading at least the rows that can match some rows of the other input
- */
+/** A compiled {@link PhysicalPlan.JoinSide}. {@code correlatedNode} is that of {@link PhysicalPlan.Join#correlatedRight}. */
 record JoinInput(
         Node node,
         List<Integer> keyPositions,
@@ -26,9 +19,6 @@ record JoinInput(
         boolean resumable,
         boolean streaming,
         @Nullable Node correlatedNode) {
-    JoinInput withCorrelatedNode(Node newNode) {
-        return new JoinInput(node, keyPositions, indexed, resumable, streaming, newNode);
-    }
 
     /**
      * Returns, at {@code timestamp}, at least the rows that can match {@code probes}, which are rows of the join input

@@ -2,16 +2,11 @@ package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.physical.PhysicalPlan;
 import java.util.List;
 import java.util.function.Supplier;
 
-/**
- * An inner, left, semi or anti join.
- *
- * @param leftLookup compiles the left input for look-ups by join key, when a join first needs that
- * @param opensRightEarly whether the right input is small and independent of the left, so both reads start together
- * @param rightConstant whether the right input never changes, so that left rows need not be kept
- */
+/** A compiled {@link PhysicalPlan.Join}. */
 record JoinNode(
         JoinMatcher matcher,
         Node left,

@@ -3,275 +3,194 @@ package dev.tidemark.dataflow.operator;
 import com.google.common.base.Suppliers;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.optimizer.CorrelatedAccess;
-import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.physical.PhysicalPlan;
+import dev.tidemark.sql.physical.PhysicalPlanner;
+import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.AggregateLayout;
-import dev.tidemark.sql.plan.ExtremeLookups;
-import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.plan.PlanValidator;
-import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses the operators for a plan. */
-public final class NodeCompiler {
+/** Creates the node of each operator of a {@link PhysicalPlan}, and compiles its expressions. It makes no choice of its own. */
+final class NodeCompiler {
     private final Catalog catalog;
-    private final PlanAnalysis analysis;
 
-    public NodeCompiler(Catalog catalog) {
+    NodeCompiler(Catalog catalog) {
         this.catalog = catalog;
-        this.analysis = new PlanAnalysis(catalog);
     }
 
-    /** Returns a node that loads all rows of {@code plan}. */
-    public Node compile(Plan plan) {
+    /** Returns a node that loads all rows of {@code plan}, which is a part of a view's definition. */
+    Node compile(Plan plan) {
         return compile(plan, List.of());
     }
 
-    /** Compiles {@code plan} for loading by {@code keyColumns}, a result of {@link PlanAnalysis#findKeyColumns}. */
+    /** As {@link #compile(Plan)}, for loading by {@code keyColumns}. */
     Node compile(Plan plan, List<Integer> keyColumns) {
-        return compile(plan, keyColumns, false);
+        return compile(new PhysicalPlanner(catalog).planLoad(plan, keyColumns));
     }
 
-    /** {@code inConstant} tells whether an ancestor reads no table. */
-    private Node compile(Plan plan, List<Integer> keyColumns, boolean inConstant) {
-        boolean startsConstant = !inConstant && PlanAnalysis.isConstant(plan);
-        Node node = compileOperator(plan, keyColumns, inConstant || startsConstant);
-        return startsConstant ? ConstantNode.wrap(node) : node;
-    }
-
-    private Node compileOperator(Plan plan, List<Integer> keyColumns, boolean constant) {
-        Supplier<Node> input = () -> compile(Plans.getInputs(plan).getFirst(), mapToInput(plan, keyColumns), constant);
+    Node compile(PhysicalPlan plan) {
         return switch (plan) {
-            case Plan.Values values -> ConstantNode.compileValues(values);
-            case Plan.Input _ ->
+            case PhysicalPlan.Step step -> compileStep(step).apply(compile(step.input()));
+            case PhysicalPlan.Values values -> ConstantNode.compileValues(values.plan());
+            case PhysicalPlan.Input _ ->
                 new ConstantNode(execution -> execution.getEnvironment().openInput());
-            case Plan.SystemScan scan -> ConstantNode.compileSystemScan(scan);
-            case Plan.Scan scan -> compileScan(scan, keyColumns, ScanNode::createForRows);
-            case Plan.Filter filter ->
-                new FilterNode(input.get(), filter.predicate(), plan.types().size());
-            case Plan.Project project
-            when project.input() instanceof Plan.FlatMap flatMap ->
-                compileProject(
-                        project,
-                        keyColumns,
-                        new FlatMapNode(
-                                compile(
-                                        flatMap.input(),
-                                        mapToInput(flatMap, mapToInput(project, keyColumns)),
-                                        constant),
-                                flatMap,
-                                project));
-            case Plan.Project project -> compileProject(project, keyColumns, input.get());
-            case Plan.FlatMap flatMap -> new FlatMapNode(input.get(), flatMap, flatMap);
-            case Plan.Ordinal(Plan.TopK sort, Integer sequenceId)
-            when sort.isSort() && !constant ->
-                new AscendingOrdinalNode(
-                        input.get(), sort.order(), sequenceId, sort.types().size());
-            case Plan.Ordinal ordinal ->
-                new OrdinalNode(
-                        input.get(),
-                        ordinal.sequenceId(),
-                        ordinal.input().types().size());
-            case Plan.Union union ->
-                new UnionNode(union.inputs().stream()
-                        .map(branch -> compile(branch, keyColumns, constant))
-                        .toList());
-            case Plan.Join join -> compileJoin(join, keyColumns, constant);
-            case Plan.Aggregate aggregate -> makeResumable(plan, compileAggregate(aggregate, keyColumns, input));
-            case Plan.TopK topK when topK.isSort() -> new SortNode(input.get(), topK.order());
-            case Plan.TopK topK ->
-                PlanRewrites.pushTopKToScan(topK) instanceof Plan pushed
-                        ? compileRewrite(plan, pushed, keyColumns, constant)
-                        : makeResumable(plan, new TopKCompiler(this, catalog, topK).compile(keyColumns, input));
-            case Plan.ViewScan scan -> {
-                ViewFragment fragment = catalog.getFragment(scan.fragmentId());
-                Node node = new ViewScanCompiler(this, catalog, scan, fragment).compile(keyColumns);
-                yield fragment.layout() == null ? node : makeResumable(plan, node);
+            case PhysicalPlan.SystemScan scan -> ConstantNode.compileSystemScan(scan.plan());
+            case PhysicalPlan.Constant constant -> ConstantNode.wrap(compile(constant.input()));
+            case PhysicalPlan.Scan(TableRead read) -> addFilter(read, ScanNode.createForRows(new TableAccess(read)));
+            case PhysicalPlan.ColumnScan scan ->
+                new ColumnScanNode(new TableAccess(scan.read()), scan.columns(), compile(scan.wholeRows()));
+            case PhysicalPlan.CountedScan(TableRead read, List<Expression> outputs) ->
+                new RepeatRowsNode(
+                        ScanNode.createForAccumulation(
+                                new TableAccess(read), new Accumulation(read.filter(), outputs, List.of()), 0),
+                        outputs.size(),
+                        outputs.size());
+            case PhysicalPlan.CorrelatedScan scan ->
+                addFilter(scan.read(), new CorrelatedScanNode(new TableAccess(scan.read()), scan.access()));
+            case PhysicalPlan.TopRowsScan scan -> compileTopRows(scan);
+            case PhysicalPlan.RankedScan scan -> compileRankedScan(scan);
+            case PhysicalPlan.OrderedSteps ordered ->
+                new TopRowsNode(
+                        new TableAccess(ordered.scan().read()),
+                        ordered.scan().order(),
+                        RowWindow.compile(ordered.topK()),
+                        compileSteps(ordered.steps()));
+            case PhysicalPlan.OrderedScan _ ->
+                throw new IllegalArgumentException("an OrderedScan must be below an OrderedSteps");
+            case PhysicalPlan.ViewRead(Plan.ViewScan scan, List<Integer> keyColumns) ->
+                new ViewScanCompiler(this, catalog, scan, catalog.getFragment(scan.fragmentId())).compile(keyColumns);
+            case PhysicalPlan.Union union ->
+                new UnionNode(union.inputs().stream().map(this::compile).toList());
+            case PhysicalPlan.Ordinal ordinal -> compileOrdinal(ordinal);
+            case PhysicalPlan.Sort sort -> new SortNode(compile(sort.input()), sort.order());
+            case PhysicalPlan.TopK topK -> compileTopK(topK);
+            case PhysicalPlan.Aggregate aggregate -> compileAggregate(aggregate);
+            case PhysicalPlan.ScanAggregate aggregate -> compileScanAggregate(aggregate);
+            case PhysicalPlan.ResumableGroups groups ->
+                new ResumableGroupsNode(compile(groups.stateful()), Suppliers.memoize(() -> {
+                    PhysicalPlan.GroupLookup lookup = groups.lookup().get();
+                    return new ResumableGroupsNode.Lookup(
+                            compile(lookup.input()), compile(lookup.groups()), lookup.keyColumns());
+                }));
+        };
+    }
+
+    TableAccess createAccess(Plan.Scan scan, List<Integer> keyColumns) {
+        return new TableAccess(TableRead.of(scan, keyColumns, catalog));
+    }
+
+    /** Replicas may return rows that the filter rejects; see {@link ScanNode}. */
+    private static Node addFilter(TableRead read, Node rows) {
+        return read.filter() == null ? rows : new FilterNode(rows, read.filter(), read.width());
+    }
+
+    /** Compiles {@code step} as a function of the node of its input. */
+    private UnaryOperator<Node> compileStep(PhysicalPlan.Step step) {
+        return switch (step) {
+            case PhysicalPlan.Filter filter -> input -> new FilterNode(input, filter.predicate(), filter.width());
+            case PhysicalPlan.Project project ->
+                input -> new ProjectNode(input, project.expressions(), project.inputWidth());
+            case PhysicalPlan.FlatMap flatMap -> input -> new FlatMapNode(input, flatMap.plan(), flatMap.consumer());
+            case PhysicalPlan.Join join -> {
+                JoinMatcher matcher = new JoinMatcher(join.plan());
+                Supplier<JoinInput> leftLookup = Suppliers.memoize(
+                        () -> compileJoinSide(join.leftLookup().get(), null));
+                JoinInput right = compileJoinSide(join.right(), join.correlatedRight());
+                yield left ->
+                        new JoinNode(matcher, left, leftLookup, right, join.opensRightEarly(), join.rightConstant());
             }
         };
     }
 
-    private Node compileRewrite(Plan original, Plan rewritten, List<Integer> keyColumns, boolean constant) {
-        assert PlanValidator.validateRewrite(original, rewritten);
-        return compile(rewritten, keyColumns, constant);
-    }
-
-    private Node compileProject(Plan.Project project, List<Integer> keyColumns, Node input) {
-        Node rows = new ProjectNode(
-                input, project.expressions(), project.input().types().size());
-        List<Integer> columns =
-                project.expressions().stream().map(Expressions::findColumn).toList();
-        return keyColumns.isEmpty()
-                        && project.input() instanceof Plan.Scan scan
-                        && !(scan.access() instanceof AccessPath.Equal)
-                        && !columns.contains(-1)
-                        && columns.size() < scan.types().size()
-                ? new ColumnScanNode(createAccess(scan, keyColumns), columns, rows)
-                : rows;
-    }
-
-    private Node makeResumable(Plan grouping, Node stateful) {
-        return new ResumableGroupsNode(stateful, Suppliers.memoize(() -> {
-            List<Integer> keyColumns = analysis.findKeyColumns(grouping, PlanAnalysis.listColumns(grouping), false);
-            return new ResumableGroupsNode.Lookup(
-                    compile(Plans.getInputs(grouping).getFirst()),
-                    compile(grouping, keyColumns),
-                    mapToInput(grouping, keyColumns));
-        }));
-    }
-
-    private static List<Integer> mapToInput(Plan plan, List<Integer> keyColumns) {
-        return keyColumns.stream()
-                .map(column -> Plans.findInputColumn(plan, column))
-                .toList();
-    }
-
-    TableAccess createAccess(Plan.Scan scan, List<Integer> keyColumns) {
-        return new TableAccess(
-                catalog.getTable(scan.tableId()),
-                scan.access(),
-                LinearPlan.collapse(scan).getFilter(),
-                keyColumns);
-    }
-
-    /** Returns the node that {@code reader} creates, followed by the scan's filter. */
-    Node compileScan(Plan.Scan scan, List<Integer> keyColumns, Function<TableAccess, Node> reader) {
-        Expression filter = LinearPlan.collapse(scan).getFilter();
-        Node rows = reader.apply(createAccess(scan, keyColumns));
-        return filter == null ? rows : new FilterNode(rows, filter, scan.types().size());
-    }
-
-    private Node compileJoin(Plan.Join join, List<Integer> keyColumns, boolean constant) {
-        if (join.kind() == Plan.JoinKind.FULL) {
-            return compileRewrite(join, PlanRewrites.expandFullJoin(join), keyColumns, constant);
+    /** Compiles {@code plan} as a function of the node that stands for its {@link PhysicalPlan.OrderedScan}. */
+    private UnaryOperator<Node> compileSteps(PhysicalPlan plan) {
+        if (!(plan instanceof PhysicalPlan.Step step)) {
+            return scan -> addFilter(((PhysicalPlan.OrderedScan) plan).read(), scan);
         }
-        if (!keyColumns.isEmpty()
-                && keyColumns.getFirst() >= join.left().types().size()) {
-            return compileRewrite(join, PlanRewrites.commuteInnerJoin(join), keyColumns, constant);
-        }
-        return compileJoinOver(join, constant).apply(compile(join.left(), keyColumns, constant));
+        UnaryOperator<Node> below = compileSteps(step.input());
+        UnaryOperator<Node> operator = compileStep(step);
+        return scan -> operator.apply(below.apply(scan));
     }
 
-    /** Compiles everything of {@code join} but its left input. */
-    UnaryOperator<Node> compileJoinOver(Plan.Join join, boolean constant) {
-        CorrelatedAccess correlated = CorrelatedAccess.find(join, catalog);
-        JoinMatcher matcher = new JoinMatcher(correlated == null ? join : correlated.join());
-        Supplier<JoinInput> leftLookup = Suppliers.memoize(
-                () -> compileJoinInput(join.left(), PlanAnalysis.listKeyColumns(join, true), constant));
-        JoinInput byKeys = compileJoinInput(join.right(), PlanAnalysis.listKeyColumns(join, false), constant);
-        JoinInput right = correlated == null ? byKeys : byKeys.withCorrelatedNode(compileCorrelatedInput(correlated));
-        boolean opensRightEarly =
-                correlated == null && right.keyPositions().isEmpty() && PlanAnalysis.isSelective(join.right());
-        boolean rightConstant = PlanAnalysis.isConstant(join.right());
-        return left -> new JoinNode(matcher, left, leftLookup, right, opensRightEarly, rightConstant);
-    }
-
-    private Node compileCorrelatedInput(CorrelatedAccess correlated) {
-        LinearPlan rows = LinearPlan.collapse(correlated.join().right());
-        Plan.Scan scan = (Plan.Scan) rows.getFilteredSource();
-        return new ProjectNode(
-                compileScan(scan, List.of(), access -> new CorrelatedScanNode(access, correlated)),
-                rows.outputs(),
-                scan.types().size());
-    }
-
-    private JoinInput compileJoinInput(Plan plan, List<Integer> joinColumns, boolean constant) {
-        List<Integer> indexedColumns = analysis.findKeyColumns(plan, joinColumns, true);
-        boolean indexed = !indexedColumns.isEmpty();
-        List<Integer> keyColumns = indexed ? indexedColumns : analysis.findKeyColumns(plan, joinColumns, false);
+    private JoinInput compileJoinSide(PhysicalPlan.JoinSide side, @Nullable PhysicalPlan correlated) {
         return new JoinInput(
-                keyColumns.isEmpty() && !PlanAnalysis.isConstant(plan)
-                        ? compileCounted(plan)
-                        : compile(plan, keyColumns, constant),
-                keyColumns.stream().map(joinColumns::indexOf).toList(),
-                indexed,
-                indexed && analysis.isResumable(plan),
-                analysis.isStreaming(plan),
-                null);
+                compile(side.plan()),
+                side.keyPositions(),
+                side.indexed(),
+                side.resumable(),
+                side.streaming(),
+                correlated == null ? null : compile(correlated));
     }
 
-    private Node compileAggregate(Plan.Aggregate aggregate, List<Integer> keyColumns, Supplier<Node> compiledInput) {
-        AggregateLayout layout = AggregateLayout.of(aggregate);
-        LinearPlan input = LinearPlan.collapse(aggregate.input());
-        if (!(input.source() instanceof Plan.Scan scan) || isPrimaryKeyScan(scan)) {
-            List<Expression> columns = new ArrayList<>(layout.keys());
-            columns.add(new Expression.Constant(1L, SqlType.INT8));
-            columns.addAll(layout.sums());
-            Node rows = keyColumns.isEmpty() && !PlanAnalysis.isConstant(aggregate)
-                    ? compileCounted(aggregate.input())
-                    : compiledInput.get();
-            Node additiveRows = new ProjectNode(rows, columns, input.outputs().size());
-            boolean isParallel = keyColumns.isEmpty()
-                    && input.source() instanceof Plan.Join
-                    && analysis.isDrivenByScan(input.source());
-            return new ReduceNode(
-                    isParallel
-                            ? ParallelJoinNode.create(
-                                    additiveRows, layout, analysis.isResumableJoinOfTables(input.source()))
-                            : additiveRows,
-                    layout,
-                    layout.keys().size(),
-                    true);
-        }
-        if (aggregate.keys().isEmpty()
-                && !ExtremeLookups.listExtremes(aggregate).isEmpty()) {
-            return compileRewrite(aggregate, ExtremeLookups.replaceExtremes(aggregate, rest -> rest), List.of(), false);
-        }
-        List<Expression> keys = input.substituteAll(layout.keys());
-        List<Integer> scanColumns =
-                keyColumns.stream().map(keys::get).map(Expressions::findColumn).toList();
+    private static Node compileTopRows(PhysicalPlan.TopRowsScan scan) {
+        TopRowsNode topRows =
+                new TopRowsNode(new TableAccess(scan.read()), scan.order(), RowWindow.compile(scan.topK()), null);
+        List<Integer> groupColumns = scan.topK().groupColumns();
+        return addFilter(scan.read(), groupColumns.isEmpty() ? topRows : new GroupedTopRowsNode(topRows, groupColumns));
+    }
+
+    private Node compileRankedScan(PhysicalPlan.RankedScan scan) {
+        Node topRows = ScanNode.createForTopRows(
+                new TableAccess(scan.read()), scan.projection(), scan.order(), RowWindow.compile(scan.topK()));
+        return new SnapshotChoiceNode(
+                compile(scan.allRows()),
+                new ProjectNode(
+                        addFilter(scan.read(), topRows),
+                        scan.projection(),
+                        scan.read().width()));
+    }
+
+    private Node compileOrdinal(PhysicalPlan.Ordinal ordinal) {
+        Node input = compile(ordinal.input());
+        int inputWidth = ordinal.plan().input().types().size();
+        return ordinal.order() == null
+                ? new OrdinalNode(input, ordinal.plan().sequenceId(), inputWidth)
+                : new AscendingOrdinalNode(
+                        input, ordinal.order(), ordinal.plan().sequenceId(), inputWidth);
+    }
+
+    private Node compileTopK(PhysicalPlan.TopK topK) {
+        Plan.TopK plan = topK.plan();
+        boolean unordered = plan.groupColumns().isEmpty() && plan.order().isEmpty();
+        return new TopKNode(
+                compile(topK.input()),
+                plan.types().size(),
+                plan.groupColumns(),
+                topK.order(),
+                RowWindow.compile(plan),
+                unordered,
+                topK.errorRankWidth());
+    }
+
+    private Node compileAggregate(PhysicalPlan.Aggregate aggregate) {
+        AggregateLayout layout = AggregateLayout.of(aggregate.plan());
+        List<Expression> columns = new ArrayList<>(layout.keys());
+        columns.add(new Expression.Constant(1L, SqlType.INT8));
+        columns.addAll(layout.sums());
+        Node rows = new ProjectNode(
+                compile(aggregate.input()),
+                columns,
+                aggregate.plan().input().types().size());
+        Node additiveRows = switch (aggregate.parallelism()) {
+            case NONE -> rows;
+            case QUERIES -> ParallelJoinNode.create(rows, layout, false);
+            case QUERIES_AND_WRITES -> ParallelJoinNode.create(rows, layout, true);
+        };
+        return new ReduceNode(additiveRows, layout, layout.keys().size(), true);
+    }
+
+    private static Node compileScanAggregate(PhysicalPlan.ScanAggregate aggregate) {
+        AggregateLayout layout = AggregateLayout.of(aggregate.plan());
         Node additiveRows = ScanNode.createForAccumulation(
-                createAccess((Plan.Scan) input.getFilteredSource(), scanColumns),
-                new Accumulation(input.getFilter(), keys, input.substituteAll(layout.sums())),
+                new TableAccess(aggregate.read()),
+                new Accumulation(aggregate.read().filter(), layout.keys(), layout.sums()),
                 layout.countExtremeOnlyKeys());
-        return new ReduceNode(
-                additiveRows,
-                new AggregateLayout(layout.groupWidth(), keys, layout.sums(), layout.outputs()),
-                keys.size(),
-                true);
-    }
-
-    /**
-     * Compiles {@code plan} for loading all rows, and lets the replicas merge equal rows of the scan that drives its joins.
-     * Each row then crosses the network and the joins once, with its count as the diff.
-     */
-    private Node compileCounted(Plan plan) {
-        if (plan instanceof Plan.Join join && join.kind() != Plan.JoinKind.FULL && !PlanAnalysis.isConstant(join)) {
-            return compileJoinOver(join, false).apply(compileCounted(join.left()));
-        }
-        LinearPlan rows = LinearPlan.collapse(plan);
-        if (!mayRepeatRows(rows)) {
-            return compile(plan);
-        }
-        Node counted = ScanNode.createForAccumulation(
-                createAccess((Plan.Scan) rows.getFilteredSource(), List.of()),
-                new Accumulation(rows.getFilter(), rows.outputs(), List.of()),
-                0);
-        return new RepeatRowsNode(counted, rows.outputs().size(), rows.outputs().size());
-    }
-
-    /** Returns whether {@code rows} are some columns, without the primary key, of a large selection that cannot fail. */
-    private boolean mayRepeatRows(LinearPlan rows) {
-        List<Integer> columns =
-                rows.outputs().stream().map(Expressions::findColumn).toList();
-        return rows.source() instanceof Plan.Scan scan
-                && !(scan.access() instanceof AccessPath.Equal)
-                && !columns.contains(-1)
-                && !columns.containsAll(catalog.getTable(scan.tableId()).primaryKey())
-                && rows.conjuncts().stream().noneMatch(LinearPlan::canFail);
-    }
-
-    /** Such a scan reads few rows, and reading them unreduced lets the sequencer re-evaluate the statement. */
-    boolean isPrimaryKeyScan(Plan.Scan scan) {
-        return TableAccess.isPrimaryKeyAccess(catalog.getTable(scan.tableId()), scan.access());
+        return new ReduceNode(additiveRows, layout, layout.keys().size(), true);
     }
 }

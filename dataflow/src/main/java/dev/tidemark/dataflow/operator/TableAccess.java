@@ -12,6 +12,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.optimizer.LookupPaths;
+import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.AccessPath;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -53,27 +54,12 @@ final class TableAccess {
                         .filter(ColumnSets::readsNoColumn)
                         .toList();
         this.keyColumns = keyColumns;
-        this.lookupColumns = keyColumns.isEmpty() ? List.of() : findIndexPrefix(table, lookupPath, keyColumns);
+        this.lookupColumns =
+                keyColumns.isEmpty() ? List.of() : TableRead.findIndexPrefix(table, lookupPath, keyColumns);
     }
 
-    /** Returns whether {@code path} names complete primary keys, so that it selects few rows. */
-    static boolean isPrimaryKeyAccess(TableDefinition table, AccessPath path) {
-        return path instanceof AccessPath.Equal equal && equal.columns().equals(table.primaryKey());
-    }
-
-    /**
-     * Returns the best index prefix that has one of {@code candidates} that {@code path} does not fix: the complete
-     * primary key, or else the longest. It is empty if there is none.
-     */
-    static List<Integer> findIndexPrefix(TableDefinition table, AccessPath path, List<Integer> candidates) {
-        return table.findKeyPrefix(path.getEqualityColumns(), candidates);
-    }
-
-    /** Returns whether an index starts with {@code groupColumns}, in any order, and continues with {@code sortColumn}. */
-    static boolean hasIndexForGroups(TableDefinition table, List<Integer> groupColumns, int sortColumn) {
-        return table.listKeyOrders().stream()
-                .anyMatch(index -> index.indexOf(sortColumn) == groupColumns.size()
-                        && groupColumns.containsAll(index.subList(0, groupColumns.size())));
+    TableAccess(TableRead read) {
+        this(read.table(), read.path(), read.filter(), read.keyColumns());
     }
 
     TableDefinition getTable() {

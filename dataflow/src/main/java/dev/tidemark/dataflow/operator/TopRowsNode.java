@@ -65,7 +65,7 @@ record TopRowsNode(
     /** Returns the read of the first {@code rowCount} rows of {@code selection}. */
     ReadSpec createTopRowsSpec(ReadSpec selection, long rowCount, boolean isHint) {
         List<SortKey> totalOrder =
-                RowOrder.appendColumns(order, access.getTable().primaryKey());
+                SortKey.appendColumns(order, access.getTable().primaryKey());
         return new ReadSpec(
                 selection.tableId(),
                 selection.condition(),

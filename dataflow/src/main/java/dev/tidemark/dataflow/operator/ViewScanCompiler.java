@@ -8,6 +8,8 @@ import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.physical.PlanAnalysis;
+import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateLayout;
 import dev.tidemark.sql.plan.LinearPlan;
@@ -99,7 +101,7 @@ final class ViewScanCompiler {
     }
 
     private boolean hasCopyFor(List<Integer> keyColumns) {
-        return !TableAccess.findIndexPrefix(fragment.table(), scan.access(), keyColumns)
+        return !TableRead.findIndexPrefix(fragment.table(), scan.access(), keyColumns)
                 .isEmpty();
     }
 

@@ -3,7 +3,6 @@ package dev.tidemark.dataflow.source;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.plan.SortKey;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -14,22 +13,6 @@ public final class RowOrder implements Comparator<Row> {
 
     public RowOrder(List<SortKey> keys) {
         this.keys = keys.toArray(SortKey[]::new);
-    }
-
-    /** Returns {@code order} followed by those of {@code tieBreakColumns} that it lacks, ascending. */
-    public static List<SortKey> appendColumns(List<SortKey> order, List<Integer> tieBreakColumns) {
-        return appendColumns(order, tieBreakColumns, false);
-    }
-
-    /** As {@link #appendColumns(List, List)}, or in the reverse order of those columns if {@code descending}. */
-    public static List<SortKey> appendColumns(List<SortKey> order, List<Integer> tieBreakColumns, boolean descending) {
-        List<SortKey> result = new ArrayList<>(order);
-        for (int column : tieBreakColumns) {
-            if (order.stream().noneMatch(key -> key.column() == column)) {
-                result.add(new SortKey(column, descending, descending));
-            }
-        }
-        return result;
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.LinearPlan;
+import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -43,7 +44,7 @@ public final class TopRowBuffer {
         if (top.projection() == null) {
             fallibleFilter = null;
             projection = null;
-            order = new RowOrder(RowOrder.appendColumns(top.order(), primaryKey));
+            order = new RowOrder(SortKey.appendColumns(top.order(), primaryKey));
         } else {
             fallibleFilter = filter != null && LinearPlan.canFail(filter) ? ExpressionCompiler.compile(filter) : null;
             projection = ExpressionCompiler.compile(new Expression.Tuple(top.projection(), SqlType.RECORD));

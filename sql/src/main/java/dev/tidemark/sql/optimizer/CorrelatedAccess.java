@@ -119,10 +119,12 @@ public record CorrelatedAccess(
                 return null;
             }
             Relations.concat(right.conjuncts(), right.outputs()).forEach(this::addContextCalls);
-            Expression residual = new Expression.Case(
-                    List.of(Expressions.combineConjuncts(conditions)),
-                    List.of(Expressions.combineConjuncts(fallibleConditions)),
-                    Expressions.FALSE);
+            Expression residual = fallibleConditions.isEmpty()
+                    ? Expressions.combineConjuncts(conditions)
+                    : new Expression.Case(
+                            List.of(Expressions.combineConjuncts(conditions)),
+                            List.of(Expressions.combineConjuncts(fallibleConditions)),
+                            Expressions.FALSE);
             UnaryOperator<Expression> restorer =
                     node -> node instanceof Expression.Parameter(int index, SqlType _) && index < 0
                             ? leftOperands.get(-1 - index)

@@ -81,6 +81,20 @@ class OptimizerTest {
         assertThat(fixture.explainStatement(text)).doesNotContain("Full scan");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        SELECT * FROM holds ORDER BY created_at DESC LIMIT 5                     | Ordered scan on holds using holds_created_at_idx | first rows only
+        SELECT * FROM stops WHERE truck_id = 1 ORDER BY position LIMIT 5         | Ordered scan on stops using stops_pkey           | Key: truck_id = 1
+        SELECT max(created_at) FROM holds                                        | Ordered scan on holds using holds_created_at_idx | Limit 1
+        SELECT * FROM holds h JOIN shipments s ON s.id = h.shipment_id ORDER BY h.id LIMIT 5 | Ordered scan on holds using holds_pkey | Join lookup on shipments
+        SELECT * FROM holds ORDER BY id % 7 LIMIT 5                              | Full scan on holds                               | first rows only
+        SELECT shipment_id, count(*) FROM holds GROUP BY 1                       | Full scan on holds                               | partial aggregates
+        SELECT * FROM holds h FULL JOIN shipments s ON s.id = h.shipment_id      | Left join                                        | Anti join
+        """)
+    void explainShowsTheOperatorsThatRun(String text, String operator, String detail) {
+        assertThat(fixture.explainStatement(text)).contains(operator, detail);
+    }
+
     @Test
     void infersTheKeyOfASubqueryFromThatOfItsOuterQuery() {
         assertThat(

@@ -6,6 +6,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +27,10 @@ record OrderMatch(List<Integer> fixedColumns, List<SortKey> orderPrefix, long li
             int maxFixedCount,
             ReadSpec.TopRows top,
             int partitionCount) {
-        List<SortKey> order = RowOrder.appendColumns(top.order(), table.primaryKey());
+        List<SortKey> order = SortKey.appendColumns(top.order(), table.primaryKey());
         OrderMatch best = null;
         for (int fixedCount = 0; fixedCount <= maxFixedCount; fixedCount++) {
-            int length = 0;
-            while (length < order.size()
-                    && fixedCount + length < keyColumns.size()
-                    && isProvided(table, order.get(length), keyColumns.get(fixedCount + length), order.getFirst())) {
-                length++;
-            }
+            int length = TableRead.countOrderedKeys(table, keyColumns.subList(fixedCount, keyColumns.size()), order);
             if (length > getLength(best)) {
                 best = new OrderMatch(
                         keyColumns.subList(0, fixedCount),
@@ -66,13 +62,5 @@ record OrderMatch(List<Integer> fixedColumns, List<SortKey> orderPrefix, long li
         return range.lower().startsWith(fixedKey)
                 && range.upper().startsWith(fixedKey)
                 && new RowOrder(orderPrefix).compare(row, boundaryRow) > 0;
-    }
-
-    /** Keys place NULL after all values, so it comes first exactly in a descending scan. */
-    private static boolean isProvided(TableDefinition table, SortKey key, int keyColumn, SortKey firstKey) {
-        return key.column() == keyColumn
-                && key.descending() == firstKey.descending()
-                && (key.nullsFirst() == key.descending()
-                        || table.columns().get(keyColumn).isNeverNull());
     }
 }

@@ -15,6 +15,7 @@ import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.RowSelector;
+import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.worker.TestSchema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -131,7 +132,7 @@ class ReplicaModelTest {
     }
 
     private void checkTopRows(ReadSpec spec, ReadSpec.TopRows top, long timestamp) {
-        RowOrder order = new RowOrder(RowOrder.appendColumns(top.order(), List.of(TestSchema.ID)));
+        RowOrder order = new RowOrder(SortKey.appendColumns(top.order(), List.of(TestSchema.ID)));
         List<Row> selected = computeUpdates(spec, timestamp, 1).stream()
                 .map(Update::row)
                 .sorted(order)

@@ -1,7 +1,6 @@
-package dev.tidemark.dataflow.operator;
+package dev.tidemark.sql.physical;
 
 import dev.tidemark.core.SqlType;
-import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
@@ -15,7 +14,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites of single plan nodes into equivalent plans that the operators execute better, or at all. */
-public final class PlanRewrites {
+final class PlanRewrites {
     private PlanRewrites() {}
 
     /** A full join is the left join plus the right rows without a match. Both evaluate both inputs, and must see the same rows. */
@@ -41,7 +40,7 @@ public final class PlanRewrites {
         return new Plan.TopK(
                 topK.input(),
                 List.of(),
-                RowOrder.appendColumns(List.of(), PlanAnalysis.listColumns(topK)),
+                SortKey.appendColumns(List.of(), PlanAnalysis.listColumns(topK)),
                 topK.limit(),
                 topK.offset());
     }
@@ -118,7 +117,7 @@ public final class PlanRewrites {
      * Replaces each counter over the rows of a table with an integer primary key by that key, which is just as unique.
      * The plan then needs no state for it, and stays linear.
      */
-    public static Plan replaceOrdinals(Plan plan, Catalog catalog) {
+    static Plan replaceOrdinals(Plan plan, Catalog catalog) {
         if (!Plans.containsNode(plan, Plan.Ordinal.class::isInstance)) {
             return plan;
         }

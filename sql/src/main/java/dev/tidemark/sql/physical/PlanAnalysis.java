@@ -1,4 +1,4 @@
-package dev.tidemark.dataflow.operator;
+package dev.tidemark.sql.physical;
 
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -51,7 +51,7 @@ public final class PlanAnalysis {
     }
 
     /** Returns whether the changes of {@code plan} follow from those of its tables and from look-ups by index. */
-    boolean isResumable(Plan plan) {
+    public boolean isResumable(Plan plan) {
         return isLinear(plan)
                 || switch (plan) {
                     case Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Union _ ->
@@ -106,7 +106,7 @@ public final class PlanAnalysis {
     /** Returns whether {@code plan} starts with a scan that may be large, and joins its rows only by index look-ups. */
     boolean isDrivenByScan(Plan plan) {
         return switch (plan) {
-            case Plan.Scan scan -> !TableAccess.isPrimaryKeyAccess(catalog.getTable(scan.tableId()), scan.access());
+            case Plan.Scan scan -> !TableRead.isPrimaryKeyAccess(catalog.getTable(scan.tableId()), scan.access());
             case Plan.Filter _, Plan.Project _ ->
                 isDrivenByScan(Plans.getInputs(plan).getFirst());
             case Plan.Join join ->
@@ -117,11 +117,11 @@ public final class PlanAnalysis {
         };
     }
 
-    static List<Integer> listColumns(Plan plan) {
+    public static List<Integer> listColumns(Plan plan) {
         return IntStream.range(0, plan.types().size()).boxed().toList();
     }
 
-    static List<Integer> listKeyColumns(Plan.Join join, boolean leftSide) {
+    public static List<Integer> listKeyColumns(Plan.Join join, boolean leftSide) {
         return join.keys().stream()
                 .map(key -> leftSide ? key.leftColumn() : key.rightColumn())
                 .toList();
@@ -137,7 +137,7 @@ public final class PlanAnalysis {
      *
      * @param indexesEveryTable whether the other inputs of joins on the way must be reachable through indexes too
      */
-    List<Integer> findKeyColumns(Plan plan, List<Integer> candidates, boolean indexesEveryTable) {
+    public List<Integer> findKeyColumns(Plan plan, List<Integer> candidates, boolean indexesEveryTable) {
         if (candidates.isEmpty()) {
             return List.of();
         }
@@ -168,9 +168,9 @@ public final class PlanAnalysis {
 
     private List<Integer> findScanKeyColumns(Plan.Scan scan, List<Integer> candidates) {
         TableDefinition table = catalog.getTable(scan.tableId());
-        return TableAccess.isPrimaryKeyAccess(table, scan.access())
+        return TableRead.isPrimaryKeyAccess(table, scan.access())
                 ? List.of()
-                : TableAccess.findIndexPrefix(table, scan.access(), candidates).stream()
+                : TableRead.findIndexPrefix(table, scan.access(), candidates).stream()
                         .filter(candidates::contains)
                         .distinct()
                         .toList();
@@ -188,7 +188,7 @@ public final class PlanAnalysis {
     private List<Integer> findStoredKeyColumns(Plan.ViewScan scan, List<Integer> candidates) {
         ViewFragment fragment = catalog.getFragment(scan.fragmentId());
         List<Expression> keys = LinearPlan.collapse(fragment.rows()).outputs();
-        List<Integer> prefix = TableAccess.findIndexPrefix(fragment.table(), scan.access(), candidates);
+        List<Integer> prefix = TableRead.findIndexPrefix(fragment.table(), scan.access(), candidates);
         return prefix.stream().allMatch(column -> Expressions.findColumn(keys.get(column)) >= 0)
                 ? prefix.stream().filter(candidates::contains).toList()
                 : List.of();

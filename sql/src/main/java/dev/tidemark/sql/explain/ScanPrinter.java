@@ -1,0 +1,144 @@
+package dev.tidemark.sql.explain;
+
+import static dev.tidemark.sql.explain.ExplainNode.formatExpression;
+import static dev.tidemark.sql.explain.ExplainNode.formatList;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.physical.TableRead;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Describes the reads of tables: the index, the keys or range in it, and the filter. */
+final class ScanPrinter {
+    private ScanPrinter() {}
+
+    /** {@code order} is that in which the read stops early if an index provides it; empty if it reads all its rows. */
+    static ExplainNode describeRead(TableRead read, List<SortKey> order) {
+        List<String> details = formatAccessPath(read.path(), listNames(read), List.of());
+        List<Integer> orderedColumns = order.isEmpty() ? List.of() : read.findOrderedColumns(order);
+        if (!read.keyColumns().isEmpty()) {
+            return createNode(
+                    read, "Join lookup", orderedColumns.isEmpty() ? read.findLookupColumns() : orderedColumns, details);
+        }
+        if (!orderedColumns.isEmpty()) {
+            return createNode(read, "Ordered scan", orderedColumns, details);
+        }
+        List<Integer> columns = read.path().getColumns();
+        return createNode(
+                read, columns.equals(read.path().getEqualityColumns()) ? "Key lookup" : "Range scan", columns, details);
+    }
+
+    /** The expressions of {@code paths} read the columns {@code leftNames}. */
+    static ExplainNode describeCorrelatedRead(TableRead read, List<AccessPath> paths, List<String> leftNames) {
+        List<String> details = new ArrayList<>();
+        for (int index = 0; index < paths.size(); index++) {
+            if (index > 0) {
+                details.add("Or using "
+                        + findIndexName(read.table(), paths.get(index).getColumns()));
+            }
+            details.addAll(formatAccessPath(paths.get(index), listNames(read), leftNames));
+        }
+        return createNode(read, "Join lookup", paths.getFirst().getColumns(), details);
+    }
+
+    private static ExplainNode createNode(
+            TableRead read, String method, List<Integer> indexColumns, List<String> details) {
+        String tableName = read.table().name();
+        ExplainNode node = new ExplainNode(
+                indexColumns.isEmpty()
+                        ? "Full scan on " + tableName
+                        : method + " on " + tableName + " using " + findIndexName(read.table(), indexColumns),
+                details,
+                List.of(),
+                Lists.transform(listNames(read), name -> tableName + "." + name));
+        return read.filter() == null
+                ? node
+                : node.withDetail("Filter: " + formatExpression(listNames(read), read.filter()));
+    }
+
+    private static List<String> listNames(TableRead read) {
+        return Lists.transform(read.table().columns().subList(0, read.width()), ColumnDefinition::name);
+    }
+
+    /** Returns no line or one. {@code operandNames} are the columns that the expressions of {@code path} read. */
+    private static List<String> formatAccessPath(AccessPath path, List<String> names, List<String> operandNames) {
+        List<String> keyNames = Lists.transform(path.getColumns(), names::get);
+        return switch (path) {
+            case AccessPath.Full _ -> List.of();
+            case AccessPath.Equal equal ->
+                List.of(IntStream.range(0, keyNames.size())
+                        .mapToObj(index -> keyNames.get(index)
+                                + formatCandidates(equal.candidates().get(index), operandNames))
+                        .collect(Collectors.joining(" AND ", "Key: ", "")));
+            case AccessPath.Range range ->
+                List.of((range.prefix().size() == keyNames.size() ? "Key: " : "Range: ")
+                        + formatRange(range, keyNames, operandNames));
+        };
+    }
+
+    private static String formatCandidates(Expression array, List<String> operandNames) {
+        return switch (array) {
+            case Expression.Tuple tuple
+            when tuple.elements().size() == 1 ->
+                " = " + formatExpression(operandNames, tuple.elements().getFirst());
+            case Constant constant
+            when constant.value() instanceof Row row && row.getWidth() == 1 ->
+                " = "
+                        + formatExpression(
+                                operandNames,
+                                new Constant(row.get(0), array.type().toElementType()));
+            default -> " = ANY (" + formatExpression(operandNames, array) + ")";
+        };
+    }
+
+    private static String formatRange(AccessPath.Range range, List<String> keyNames, List<String> operandNames) {
+        List<String> conditions = new ArrayList<>();
+        for (Expression value : range.prefix()) {
+            conditions.add(keyNames.get(conditions.size())
+                    + (value instanceof Constant constant && constant.value() == null
+                            ? " IS NULL"
+                            : " = " + formatExpression(operandNames, value)));
+        }
+        List<String> boundedNames = keyNames.subList(range.prefix().size(), keyNames.size());
+        if (range.lower() != null) {
+            conditions.add(formatBound(range.lower(), ">", boundedNames, operandNames));
+        }
+        if (range.upper() != null) {
+            conditions.add(formatBound(range.upper(), "<", boundedNames, operandNames));
+        }
+        if (range.textPrefix() != null) {
+            conditions.add(boundedNames.getFirst() + " ^@ " + formatExpression(operandNames, range.textPrefix()));
+        }
+        return String.join(" AND ", conditions);
+    }
+
+    private static String formatBound(
+            AccessPath.Bound bound, String operator, List<String> names, List<String> operandNames) {
+        List<Expression> values = bound.listValues();
+        return (values.size() == 1 ? "%s %s %s" : "(%s) %s (%s)")
+                .formatted(
+                        String.join(", ", names.subList(0, values.size())),
+                        bound.includesEndpoint() ? operator + "=" : operator,
+                        formatList(operandNames, values));
+    }
+
+    private static String findIndexName(TableDefinition table, List<Integer> columns) {
+        int position = Iterables.indexOf(table.listKeyOrders(), key -> Collections.indexOfSubList(key, columns) == 0);
+        return position < 0
+                ? "no index"
+                : position == 0
+                        ? table.primaryKeyName()
+                        : table.indexes().get(position - 1).name();
+    }
+}

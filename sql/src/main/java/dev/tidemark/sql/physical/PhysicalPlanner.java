@@ -1,0 +1,247 @@
+package dev.tidemark.sql.physical;
+
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.optimizer.CorrelatedAccess;
+import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.ExtremeLookups;
+import dev.tidemark.sql.plan.LinearPlan;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.PlanValidator;
+import dev.tidemark.sql.plan.Plans;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Chooses the operators for a plan. Equal plans and catalogs give equal choices, so EXPLAIN shows what every node runs. */
+public final class PhysicalPlanner {
+    private final Catalog catalog;
+    private final PlanAnalysis analysis;
+
+    public PhysicalPlanner(Catalog catalog) {
+        this.catalog = catalog;
+        this.analysis = new PlanAnalysis(catalog);
+    }
+
+    /**
+     * The operators of a whole statement.
+     *
+     * @param linear whether each output row is a function of at most one stored row, so that advancing needs no other read
+     * @param stateless whether it has only linear operators and indexed joins, so that hydration gains it no needed state
+     * @param indexed whether hydration reads only by equality on keys and indexes, and scans no range
+     */
+    public record Result(PhysicalPlan root, boolean linear, boolean stateless, boolean indexed) {}
+
+    public Result planStatement(Plan source) {
+        Plan plan = PlanRewrites.replaceOrdinals(source, catalog);
+        boolean isLinear = PlanAnalysis.isLinear(plan);
+        return new Result(
+                planLoad(plan, List.of()),
+                isLinear,
+                isLinear || analysis.isStateless(plan),
+                analysis.isIndexedEvaluation(plan));
+    }
+
+    /** Plans the loading of {@code plan} by {@code keyColumns}, a result of {@link PlanAnalysis#findKeyColumns}, or of all its rows if there are none. */
+    public PhysicalPlan planLoad(Plan plan, List<Integer> keyColumns) {
+        return planLoad(plan, keyColumns, false);
+    }
+
+    /** {@code inConstant} tells whether an ancestor reads no table. */
+    private PhysicalPlan planLoad(Plan plan, List<Integer> keyColumns, boolean inConstant) {
+        boolean startsConstant = !inConstant && PlanAnalysis.isConstant(plan);
+        PhysicalPlan operator = planOperator(plan, keyColumns, inConstant || startsConstant);
+        return startsConstant ? new PhysicalPlan.Constant(operator) : operator;
+    }
+
+    private PhysicalPlan planOperator(Plan plan, List<Integer> keyColumns, boolean constant) {
+        Supplier<PhysicalPlan> input =
+                () -> planLoad(Plans.getInputs(plan).getFirst(), mapToInput(plan, keyColumns), constant);
+        return switch (plan) {
+            case Plan.Values values -> new PhysicalPlan.Values(values);
+            case Plan.Input rows -> new PhysicalPlan.Input(rows);
+            case Plan.SystemScan scan -> new PhysicalPlan.SystemScan(scan);
+            case Plan.Scan scan -> new PhysicalPlan.Scan(TableRead.of(scan, keyColumns, catalog));
+            case Plan.Filter filter ->
+                new PhysicalPlan.Filter(
+                        input.get(), filter.predicate(), plan.types().size());
+            case Plan.Project project
+            when project.input() instanceof Plan.FlatMap flatMap ->
+                planProject(
+                        project,
+                        keyColumns,
+                        new PhysicalPlan.FlatMap(
+                                planLoad(
+                                        flatMap.input(),
+                                        mapToInput(flatMap, mapToInput(project, keyColumns)),
+                                        constant),
+                                flatMap,
+                                project));
+            case Plan.Project project -> planProject(project, keyColumns, input.get());
+            case Plan.FlatMap flatMap -> new PhysicalPlan.FlatMap(input.get(), flatMap, flatMap);
+            case Plan.Ordinal ordinal ->
+                new PhysicalPlan.Ordinal(
+                        input.get(),
+                        ordinal,
+                        ordinal.input() instanceof Plan.TopK sort && sort.isSort() && !constant ? sort.order() : null);
+            case Plan.Union union ->
+                new PhysicalPlan.Union(union.inputs().stream()
+                        .map(branch -> planLoad(branch, keyColumns, constant))
+                        .toList());
+            case Plan.Join join -> planJoin(join, keyColumns, constant);
+            case Plan.Aggregate aggregate -> makeResumable(plan, planAggregate(aggregate, keyColumns, input));
+            case Plan.TopK topK when topK.isSort() -> new PhysicalPlan.Sort(input.get(), topK.order());
+            case Plan.TopK topK ->
+                PlanRewrites.pushTopKToScan(topK) instanceof Plan pushed
+                        ? planRewrite(plan, pushed, keyColumns, constant)
+                        : makeResumable(plan, new TopKPlanner(this, catalog, topK).planLoad(keyColumns, input));
+            case Plan.ViewScan scan -> {
+                PhysicalPlan read = new PhysicalPlan.ViewRead(scan, keyColumns);
+                yield catalog.getFragment(scan.fragmentId()).layout() == null ? read : makeResumable(plan, read);
+            }
+        };
+    }
+
+    private PhysicalPlan planRewrite(Plan original, Plan rewritten, List<Integer> keyColumns, boolean constant) {
+        assert PlanValidator.validateRewrite(original, rewritten);
+        return planLoad(rewritten, keyColumns, constant);
+    }
+
+    private PhysicalPlan planProject(Plan.Project project, List<Integer> keyColumns, PhysicalPlan input) {
+        PhysicalPlan rows = new PhysicalPlan.Project(
+                input, project.expressions(), project.input().types().size());
+        List<Integer> columns =
+                project.expressions().stream().map(Expressions::findColumn).toList();
+        return keyColumns.isEmpty()
+                        && project.input() instanceof Plan.Scan scan
+                        && !(scan.access() instanceof AccessPath.Equal)
+                        && !columns.contains(-1)
+                        && columns.size() < scan.types().size()
+                ? new PhysicalPlan.ColumnScan(TableRead.of(scan, keyColumns, catalog), columns, rows)
+                : rows;
+    }
+
+    private PhysicalPlan makeResumable(Plan grouping, PhysicalPlan stateful) {
+        return new PhysicalPlan.ResumableGroups(stateful, () -> {
+            List<Integer> keyColumns = analysis.findKeyColumns(grouping, PlanAnalysis.listColumns(grouping), false);
+            return new PhysicalPlan.GroupLookup(
+                    planLoad(Plans.getInputs(grouping).getFirst(), List.of()),
+                    planLoad(grouping, keyColumns),
+                    mapToInput(grouping, keyColumns));
+        });
+    }
+
+    private static List<Integer> mapToInput(Plan plan, List<Integer> keyColumns) {
+        return keyColumns.stream()
+                .map(column -> Plans.findInputColumn(plan, column))
+                .toList();
+    }
+
+    private PhysicalPlan planJoin(Plan.Join join, List<Integer> keyColumns, boolean constant) {
+        if (join.kind() == Plan.JoinKind.FULL) {
+            return planRewrite(join, PlanRewrites.expandFullJoin(join), keyColumns, constant);
+        }
+        if (!keyColumns.isEmpty()
+                && keyColumns.getFirst() >= join.left().types().size()) {
+            return planRewrite(join, PlanRewrites.commuteInnerJoin(join), keyColumns, constant);
+        }
+        return planJoinOver(planLoad(join.left(), keyColumns, constant), join, constant);
+    }
+
+    /** Plans everything of {@code join} but its {@code left} input. */
+    PhysicalPlan planJoinOver(PhysicalPlan left, Plan.Join join, boolean constant) {
+        CorrelatedAccess correlated = CorrelatedAccess.find(join, catalog);
+        PhysicalPlan.JoinSide right = planJoinSide(join.right(), PlanAnalysis.listKeyColumns(join, false), constant);
+        return new PhysicalPlan.Join(
+                left,
+                correlated == null ? join : correlated.join(),
+                () -> planJoinSide(join.left(), PlanAnalysis.listKeyColumns(join, true), constant),
+                right,
+                correlated == null ? null : planCorrelatedInput(correlated),
+                correlated == null && right.keyPositions().isEmpty() && PlanAnalysis.isSelective(join.right()),
+                PlanAnalysis.isConstant(join.right()));
+    }
+
+    private PhysicalPlan planCorrelatedInput(CorrelatedAccess correlated) {
+        LinearPlan rows = LinearPlan.collapse(correlated.join().right());
+        return new PhysicalPlan.Project(
+                new PhysicalPlan.CorrelatedScan(createRead(rows, List.of()), correlated),
+                rows.outputs(),
+                rows.source().types().size());
+    }
+
+    private PhysicalPlan.JoinSide planJoinSide(Plan plan, List<Integer> joinColumns, boolean constant) {
+        List<Integer> indexedColumns = analysis.findKeyColumns(plan, joinColumns, true);
+        boolean indexed = !indexedColumns.isEmpty();
+        List<Integer> keyColumns = indexed ? indexedColumns : analysis.findKeyColumns(plan, joinColumns, false);
+        return new PhysicalPlan.JoinSide(
+                keyColumns.isEmpty() && !PlanAnalysis.isConstant(plan)
+                        ? planCounted(plan)
+                        : planLoad(plan, keyColumns, constant),
+                keyColumns.stream().map(joinColumns::indexOf).toList(),
+                indexed,
+                indexed && analysis.isResumable(plan),
+                analysis.isStreaming(plan));
+    }
+
+    private PhysicalPlan planAggregate(
+            Plan.Aggregate aggregate, List<Integer> keyColumns, Supplier<PhysicalPlan> plannedInput) {
+        LinearPlan input = LinearPlan.collapse(aggregate.input());
+        if (!(input.source() instanceof Plan.Scan scan) || isPrimaryKeyScan(scan)) {
+            return new PhysicalPlan.Aggregate(
+                    keyColumns.isEmpty() && !PlanAnalysis.isConstant(aggregate)
+                            ? planCounted(aggregate.input())
+                            : plannedInput.get(),
+                    aggregate,
+                    keyColumns.isEmpty() ? chooseParallelism(input.source()) : PhysicalPlan.Parallelism.NONE);
+        }
+        if (aggregate.keys().isEmpty()
+                && !ExtremeLookups.listExtremes(aggregate).isEmpty()) {
+            return planRewrite(aggregate, ExtremeLookups.replaceExtremes(aggregate, rest -> rest), List.of(), false);
+        }
+        Plan.Aggregate overTable = (Plan.Aggregate) Plans.mapNode(
+                aggregate,
+                _ -> input.getFilteredSource(),
+                expression -> Expressions.substituteColumns(expression, input.outputs()));
+        return new PhysicalPlan.ScanAggregate(createRead(input, mapToInput(overTable, keyColumns)), overTable);
+    }
+
+    private PhysicalPlan.Parallelism chooseParallelism(Plan source) {
+        if (!(source instanceof Plan.Join) || !analysis.isDrivenByScan(source)) {
+            return PhysicalPlan.Parallelism.NONE;
+        }
+        return analysis.isResumableJoinOfTables(source)
+                ? PhysicalPlan.Parallelism.QUERIES_AND_WRITES
+                : PhysicalPlan.Parallelism.QUERIES;
+    }
+
+    /** Plans the loading of all rows of {@code plan}, with a {@link PhysicalPlan.CountedScan} to drive its joins if that can gain anything. */
+    private PhysicalPlan planCounted(Plan plan) {
+        if (plan instanceof Plan.Join join && join.kind() != Plan.JoinKind.FULL && !PlanAnalysis.isConstant(join)) {
+            return planJoinOver(planCounted(join.left()), join, false);
+        }
+        LinearPlan rows = LinearPlan.collapse(plan);
+        return mayRepeatRows(rows)
+                ? new PhysicalPlan.CountedScan(createRead(rows, List.of()), rows.outputs())
+                : planLoad(plan, List.of());
+    }
+
+    private TableRead createRead(LinearPlan rows, List<Integer> keyColumns) {
+        return TableRead.of((Plan.Scan) rows.getFilteredSource(), keyColumns, catalog);
+    }
+
+    /** Returns whether {@code rows} are some columns, without the primary key, of a large selection that cannot fail. */
+    private boolean mayRepeatRows(LinearPlan rows) {
+        List<Integer> columns =
+                rows.outputs().stream().map(Expressions::findColumn).toList();
+        return rows.source() instanceof Plan.Scan scan
+                && !(scan.access() instanceof AccessPath.Equal)
+                && !columns.contains(-1)
+                && !columns.containsAll(catalog.getTable(scan.tableId()).primaryKey())
+                && rows.conjuncts().stream().noneMatch(LinearPlan::canFail);
+    }
+
+    /** Such a scan reads few rows, and reading them unreduced lets the sequencer re-evaluate the statement. */
+    boolean isPrimaryKeyScan(Plan.Scan scan) {
+        return TableRead.isPrimaryKeyAccess(catalog.getTable(scan.tableId()), scan.access());
+    }
+}
