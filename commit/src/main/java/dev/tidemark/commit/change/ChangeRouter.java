@@ -79,7 +79,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
             return;
         }
         List<LiveStatement> removed = removeDiscarded(candidates);
-        if (removed.stream().anyMatch(statement -> statement.getUpdates() == null)) {
+        if (removed.stream().anyMatch(LiveStatement::isOnlyStaged)) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "cannot roll back part of a transaction that has written more than "
@@ -100,7 +100,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
                     "row is too big: size " + update.row().getEncoded().length + ", maximum size "
                             + Limits.MAX_ROW_BYTES);
         }
-        if (statement.getUpdates() != null) {
+        if (!statement.isOnlyStaged()) {
             memory.addBytes(estimateBytes(update));
         }
         if (!staged) {
@@ -112,7 +112,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
             return;
         }
         stageUpdate(statement, update);
-        if (statement.getUpdates() != null) {
+        if (!statement.isOnlyStaged()) {
             retentionBudget.add(update.row());
             if (retentionBudget.isExceeded()
                     || memory.getUsedBytes() > host.getDataflowLimits().maxStatementBytes()
@@ -157,11 +157,6 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     }
 
     private static void forEachUpdate(List<LiveStatement> statements, Consumer<TableUpdate> consumer) {
-        for (LiveStatement statement : statements) {
-            List<TableUpdate> updates = statement.getUpdates();
-            if (updates != null) {
-                updates.forEach(consumer);
-            }
-        }
+        statements.forEach(statement -> statement.getUpdates().forEach(consumer));
     }
 }

@@ -1,94 +1,83 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.Dataflow;
-import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.dataflow.source.DataSource;
-import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of a {@link LiveTransaction}, with its dataflow and its change set. Not thread-safe. */
 public final class LiveStatement implements AutoCloseable {
     private final @Nullable ExecutablePlan plan;
-    private final StatementContext context;
-    private final @Nullable UpdateCursor input;
-    /** Every sequence value drawn so far. A new evaluation reuses them, on the gateway and in the sequencer. */
-    private final List<DrawnValue> sequenceValues;
-
-    private @Nullable List<ReadSpec> initialReads;
-    private @Nullable Dataflow dataflow;
-    private @Nullable DataSource source;
-    private boolean hydrated;
-    /** Null once the updates are only in the stage. */
-    private @Nullable List<TableUpdate> updates = new ArrayList<>(2);
-
-    private boolean hasCorrections;
-    private ChangeListener listener = ChangeListener.NONE;
+    private final StatementInputs inputs;
+    private Evaluation evaluation;
+    private ChangeSet changeSet = new ChangeSet.InMemory();
     private EffectBuilder effect;
     private ResultRows rows = new ResultRows();
-    private @Nullable List<TableChanges> changes;
-    private @Nullable Effect fixedEffect;
-    private @Nullable SqlError fixedError;
+    private ChangeListener listener = ChangeListener.NONE;
+    private @Nullable List<ReadSpec> initialReads;
     private @Nullable ReceivedResult received;
+
     /** Present only if the client receives the result before the commit. */
     private @Nullable ResultHasher hasher;
-    /** What the first evaluation read of system relations, which are not validated. */
-    private @Nullable Map<Row, List<Row>> systemRows;
 
-    private LiveStatement(
-            @Nullable ExecutablePlan plan,
-            StatementContext context,
-            @Nullable UpdateCursor input,
-            List<DrawnValue> sequenceValues) {
+    private sealed interface Evaluation {
+
+        record Pending() implements Evaluation {}
+
+        /** The dataflow is producing its first result, or with {@code isCatchingUp} has begun to correct it. */
+        record Live(Dataflow dataflow, boolean isCatchingUp) implements Evaluation {}
+
+        /** No later update changes the result, which is {@code error} if the statement fails. */
+        record Finished(@Nullable SqlError error) implements Evaluation {}
+    }
+
+    private LiveStatement(@Nullable ExecutablePlan plan, StatementInputs inputs, Evaluation evaluation) {
         this.plan = plan;
-        this.context = context;
-        this.input = input;
-        this.sequenceValues = sequenceValues;
+        this.inputs = inputs;
+        this.evaluation = evaluation;
         effect = createEffectBuilder();
     }
 
     public static LiveStatement create(ExecutablePlan plan, StatementContext context, @Nullable UpdateCursor input) {
-        return new LiveStatement(plan, context, input, new ArrayList<>(0));
+        return new LiveStatement(
+                plan, new StatementInputs(context, input, new ArrayList<>(0)), new Evaluation.Pending());
     }
 
     /** Returns a statement that repeats an evaluation which drew {@code sequenceValues}. */
     public static LiveStatement createRepeated(
             ExecutablePlan plan, StatementContext context, List<DrawnValue> sequenceValues) {
-        return new LiveStatement(plan, context, null, sequenceValues);
+        return new LiveStatement(plan, new StatementInputs(context, null, sequenceValues), new Evaluation.Pending());
     }
 
     /** Returns a statement that reads no table and was evaluated elsewhere. Only its keys remain to be checked. */
     public static LiveStatement createFixed(Effect effect) {
-        LiveStatement statement = new LiveStatement(null, StatementContext.EMPTY, null, List.of());
-        statement.hydrated = true;
-        statement.fixedEffect = effect;
-        statement.changes = effect.changes();
+        LiveStatement statement = createFinished(null);
+        statement.changeSet = new ChangeSet.Fixed(effect);
         return statement;
     }
 
     /** Returns a statement that fails at every timestamp. */
     public static LiveStatement createFailed(SqlError error) {
-        LiveStatement statement = new LiveStatement(null, StatementContext.EMPTY, null, List.of());
-        statement.hydrated = true;
-        statement.fixedError = error;
-        return statement;
+        return createFinished(error);
+    }
+
+    private static LiveStatement createFinished(@Nullable SqlError error) {
+        return new LiveStatement(
+                null, new StatementInputs(StatementContext.EMPTY, null, List.of()), new Evaluation.Finished(error));
     }
 
     /** Returns a ROLLBACK TO SAVEPOINT at {@code index}. It ends the visibility of the statements with that discard index. */
@@ -130,11 +119,11 @@ public final class LiveStatement implements AutoCloseable {
     }
 
     public StatementContext getContext() {
-        return context;
+        return inputs.getContext();
     }
 
     public List<DrawnValue> copySequenceValues() {
-        return List.copyOf(sequenceValues);
+        return inputs.copySequenceValues();
     }
 
     public boolean readsTables() {
@@ -151,7 +140,7 @@ public final class LiveStatement implements AutoCloseable {
     }
 
     public boolean isHydrated() {
-        return hydrated;
+        return !(evaluation instanceof Evaluation.Pending);
     }
 
     /** Returns whether the statement inserts keys that could collide with those of other rows. */
@@ -165,17 +154,14 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Returns the error of a statement that fails at every timestamp. */
     public @Nullable SqlError getFixedError() {
-        return fixedError;
+        return evaluation instanceof Evaluation.Finished finished ? finished.error() : null;
     }
 
     /** Returns the changes and the output of a statement whose change set is in memory. */
     public Effect getEffect() {
-        if (fixedEffect != null) {
-            return fixedEffect;
-        }
-        return isDiscarded()
-                ? new Effect(getChanges(), createOutput(List.of()))
-                : new Effect(Objects.requireNonNull(changes), createOutput(rows.toList()));
+        return changeSet instanceof ChangeSet.Fixed fixed
+                ? fixed.effect()
+                : new Effect(getChanges(), createOutput(isDiscarded() ? List.of() : rows.toList()));
     }
 
     /** Returns the output with the current row count and {@code resultRows}. */
@@ -198,22 +184,26 @@ public final class LiveStatement implements AutoCloseable {
 
     @Override
     public void close() {
-        closeDataflow();
+        if (evaluation instanceof Evaluation.Live live) {
+            live.dataflow().close();
+            evaluation = new Evaluation.Finished(null);
+        }
         rows.close();
     }
 
     /** Returns the key and index reads that every evaluation makes. */
     public List<ReadSpec> getInitialReads() {
         if (initialReads == null) {
-            initialReads =
-                    readsTables() ? Objects.requireNonNull(plan).getDataflow().getInitialReads(context) : List.of();
+            initialReads = readsTables()
+                    ? Objects.requireNonNull(plan).getDataflow().getInitialReads(getContext())
+                    : List.of();
         }
         return initialReads;
     }
 
     /** Sets what the statement reads from. The overlay of the earlier statements is different in every pass. */
     void setSource(DataSource newSource) {
-        source = newSource;
+        inputs.setSource(newSource);
     }
 
     @Nullable
@@ -244,23 +234,23 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Starts a dataflow that yields only the changes after {@code timestamp}. The plan must be stateless. */
     void resume(long timestamp, TransactionHost host) {
-        dataflow = Objects.requireNonNull(plan).getDataflow().resume(new StatementEnvironment(host), timestamp);
-        hydrated = true;
+        evaluation = new Evaluation.Live(
+                Objects.requireNonNull(plan).getDataflow().resume(createEnvironment(host), timestamp), true);
     }
 
     void hydrate(long timestamp, TransactionHost host, ChangeListener newListener) {
         listener = newListener;
         DataflowPlan.Mode mode = readsTables() ? DataflowPlan.Mode.LIVE : DataflowPlan.Mode.ONE_SHOT;
-        Dataflow started = Objects.requireNonNull(plan).getDataflow().start(new StatementEnvironment(host), mode);
-        dataflow = started;
-        hydrated = true;
+        Dataflow started = Objects.requireNonNull(plan).getDataflow().start(createEnvironment(host), mode);
+        evaluation = new Evaluation.Live(started, false);
+        SqlError error = null;
         // The rows outlive the evaluation.
         rows = new ResultRows(host.getDataflowLimits().memory().getRoot(), plan.getPlan());
         try (UpdateCursor cursor = started.hydrate(timestamp)) {
             // No later update can retract the error of a blind statement, so the rest of its input is not needed.
             for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
 
-                batch.forEach(this::addOutput);
+                batch.forEach(update -> effect.addOutput(update.row(), update.diff()));
 
                 if (!readsTables() && !started.getErrors().isEmpty()) {
                     break;
@@ -270,21 +260,20 @@ public final class LiveStatement implements AutoCloseable {
             if (readsTables()) {
                 throw e;
             }
-            fixedError = e.getError();
+            error = e.getError();
         }
         if (!readsTables()) {
-            fixedError = fixedError == null ? started.getErrors().findFirst() : fixedError;
-            closeDataflow();
+            evaluation =
+                    new Evaluation.Finished(error == null ? started.getErrors().findFirst() : error);
+            started.close();
         }
     }
 
     void advanceTimestamp(long timestamp, ChangeListener newListener) {
         listener = newListener;
-        if (dataflow != null) {
-            dataflow.advance(timestamp).drain(update -> {
-                hasCorrections = true;
-                addOutput(update);
-            });
+        if (evaluation instanceof Evaluation.Live live) {
+            evaluation = new Evaluation.Live(live.dataflow(), true);
+            live.dataflow().advance(timestamp).drain(update -> effect.addOutput(update.row(), update.diff()));
         }
     }
 
@@ -296,36 +285,36 @@ public final class LiveStatement implements AutoCloseable {
     /** Discards the change set of a statement that reads tables, so that it can be hydrated again. */
     void reset() {
         close();
-        hydrated = false;
-        updates = new ArrayList<>(2);
-        hasCorrections = false;
+        evaluation = new Evaluation.Pending();
+        changeSet = new ChangeSet.InMemory();
         effect = createEffectBuilder();
         if (hasher != null) {
             enableDigest();
         }
         rows = new ResultRows();
-        changes = null;
     }
 
     /** Returns the error that the change set holds at the current timestamp, not counting collisions with other rows. */
     @Nullable
     SqlError resolveChanges(Catalog catalog) {
-        SqlError error = dataflow == null ? fixedError : findDataflowError();
-        if (error != null || changes != null || updates == null) {
+        SqlError error = evaluation instanceof Evaluation.Live ? findDataflowError() : getFixedError();
+        if (error != null || !(changeSet instanceof ChangeSet.InMemory inMemory)) {
             return error;
         }
         try {
-            changes = ChangeResolver.resolveChanges(updates, hasCorrections, catalog);
+            inMemory.resolveChanges(catalog);
             return null;
         } catch (SqlException e) {
-            fixedError = readsTables() ? null : e.getError();
+            if (!readsTables()) {
+                evaluation = new Evaluation.Finished(e.getError());
+            }
             return e.getError();
         }
     }
 
     /** Returns the changes as of the last successful {@link #resolveChanges}, or none if they are only in the stage. */
     List<TableChanges> getChanges() {
-        return changes == null ? List.of() : changes;
+        return changeSet.getChanges();
     }
 
     /** Returns the changes that the next statement sees. */
@@ -336,34 +325,37 @@ public final class LiveStatement implements AutoCloseable {
     /** Returns one of the errors of the dataflow, if any, and preferably the one that the client received. */
     @Nullable
     SqlError findDataflowError() {
-        Multiset<SqlError> errors = Objects.requireNonNull(dataflow).getErrors();
+        Multiset<SqlError> errors = ((Evaluation.Live) evaluation).dataflow().getErrors();
         SqlError expected = received == null ? null : received.error();
         return expected != null && errors.getCount(expected) > 0 ? expected : errors.findFirst();
     }
 
-    @Nullable
+    /** Returns whether the updates are in the stage and not in memory. */
+    boolean isOnlyStaged() {
+        return changeSet instanceof ChangeSet.Staged;
+    }
+
+    /** Returns the updates that are in memory. */
     List<TableUpdate> getUpdates() {
-        return updates;
+        return changeSet.getUpdates();
     }
 
     /** Frees the updates, which are in the stage. */
     void releaseUpdates() {
-        updates = null;
-        changes = null;
+        changeSet = new ChangeSet.Staged();
+    }
+
+    private Environment createEnvironment(TransactionHost host) {
+        return inputs.createEnvironment(host, () -> readsTables() && !isOnlyStaged());
     }
 
     private EffectBuilder createEffectBuilder() {
         return new EffectBuilder(getTargetTable(), this::addResultRow, this::addTableUpdate);
     }
 
-    private void addOutput(Update update) {
-        changes = null;
-        effect.addOutput(update.row(), update.diff());
-    }
-
     private void addTableUpdate(TableUpdate update) {
-        if (updates != null) {
-            updates.add(update);
+        if (changeSet instanceof ChangeSet.InMemory inMemory) {
+            inMemory.addUpdate(update, evaluation instanceof Evaluation.Live live && live.isCatchingUp());
         }
         listener.addUpdate(this, update);
     }
@@ -382,13 +374,6 @@ public final class LiveStatement implements AutoCloseable {
         return hasher == null ? null : hasher.computeDigest(getRowCount());
     }
 
-    private void closeDataflow() {
-        if (dataflow != null) {
-            dataflow.close();
-            dataflow = null;
-        }
-    }
-
     /** Observes the growth of a change set. */
     interface ChangeListener {
         ChangeListener NONE = _ -> {};
@@ -396,90 +381,5 @@ public final class LiveStatement implements AutoCloseable {
         default void addUpdate(LiveStatement statement, TableUpdate update) {}
 
         void countResultRow(Row row);
-    }
-
-    private final class StatementEnvironment implements Environment, DataSource {
-        private final TransactionHost host;
-        private final @Nullable ReusableValues earlierValues =
-                sequenceValues.isEmpty() ? null : new ReusableValues(sequenceValues);
-
-        StatementEnvironment(TransactionHost host) {
-            this.host = host;
-        }
-
-        @Override
-        public DataSource getSource() {
-            return this;
-        }
-
-        @Override
-        public UpdateCursor read(ReadSpec spec, long timestamp) {
-            return Objects.requireNonNull(source).read(spec, timestamp);
-        }
-
-        @Override
-        public UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
-            return Objects.requireNonNull(source).read(spec, timestamp, shortcut);
-        }
-
-        @Override
-        public List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
-            return Objects.requireNonNull(source).readPacked(spec, columns, timestamp);
-        }
-
-        @Override
-        public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-            return Objects.requireNonNull(source).readChanges(spec, afterTimestamp, timestamp);
-        }
-
-        @Override
-        public @Nullable DataSource openViewSource(long timestamp) {
-            return Objects.requireNonNull(source).openViewSource(timestamp);
-        }
-
-        @Override
-        public StatementContext getContext() {
-            return context;
-        }
-
-        @Override
-        public Cancellation getCancellation() {
-            return host.getCancellation();
-        }
-
-        @Override
-        public DataflowLimits getLimits() {
-            return host.getDataflowLimits();
-        }
-
-        @Override
-        public UpdateCursor openInput() {
-            return Objects.requireNonNull(input);
-        }
-
-        @Override
-        public List<Row> readSystemRelation(String name, Row arguments) {
-            systemRows = systemRows == null ? new HashMap<>() : systemRows;
-            return systemRows.computeIfAbsent(Row.of(name, arguments), _ -> host.readSystemRelation(name, arguments));
-        }
-
-        @Override
-        public long allocateSequenceValue(int sequenceId) {
-            return host.allocateSequenceValue(sequenceId);
-        }
-
-        @Override
-        public long allocateSequenceValue(int sequenceId, Row row, long lowerBound) {
-            if (!readsTables() || updates == null) {
-                return allocateSequenceValue(sequenceId);
-            }
-            DrawnValue drawn =
-                    earlierValues == null ? null : earlierValues.takeValue(sequenceId, row.hashCode(), lowerBound);
-            if (drawn == null) {
-                drawn = new DrawnValue(sequenceId, row.hashCode(), allocateSequenceValue(sequenceId));
-                sequenceValues.add(drawn);
-            }
-            return drawn.value();
-        }
     }
 }

@@ -43,7 +43,7 @@ public final class Overlay {
     void applyStatement(int index, LiveStatement statement, List<TableChanges> changes) {
         applyChanges(changes);
         TableDefinition table = statement.getTargetTable();
-        if (table != null && statement.getUpdates() == null && !statement.hasReceivedError()) {
+        if (table != null && statement.isOnlyStaged() && !statement.hasReceivedError()) {
             unreadableTableIds.add(table.id());
         }
         Integer discardIndex = statement.getDiscardIndex();

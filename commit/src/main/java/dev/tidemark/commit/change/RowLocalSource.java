@@ -29,7 +29,7 @@ record RowLocalSource(LiveStatement statement, RecordingSource source, Transacti
 
             @Override
             public @Nullable List<Update> next() {
-                if (remainingRows == null && statement.getUpdates() == null) {
+                if (remainingRows == null && statement.isOnlyStaged()) {
                     remainingRows =
                             scans.getFirst().remainder().stageChanges(bindWrite(), statement::addEncodedChanges);
                 }
