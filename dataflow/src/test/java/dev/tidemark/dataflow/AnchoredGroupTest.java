@@ -48,6 +48,7 @@ class AnchoredGroupTest {
         PlanGenerator generator = new PlanGenerator(random.nextLong(), false);
         FakeDatabase database = new FakeDatabase(TestPlans.CATALOG, seed);
         database.setLimits(generator.generateLimits());
+        database.enableSharedCopies();
         ViewFixture views = new ViewFixture(database);
         generator.writeRows(database, 120, (_, _) -> false);
         Plan definition = drawDefinition(random);

@@ -6,6 +6,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.CorrectedCopy;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -27,8 +28,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tables with their complete history, served as replicas would serve them, in small shuffled batches. */
 public class FakeDatabase implements Environment, DataSource {
@@ -41,6 +44,9 @@ public class FakeDatabase implements Environment, DataSource {
     private DataflowLimits limits = DataflowLimits.DEFAULT;
     private final AtomicLong returnedRowCount = new AtomicLong();
     private final AtomicLong accumulatedLookupCount = new AtomicLong();
+    private final Map<Integer, CorrectedCopy> sharedCopies = new HashMap<>();
+    private BiPredicate<Integer, Row> changeFilter = (_, _) -> true;
+    private boolean sharesCopies;
     private long sequenceValue;
 
     public FakeDatabase(Catalog catalog, long seed) {
@@ -152,7 +158,29 @@ public class FakeDatabase implements Environment, DataSource {
                     .forEach(row -> updates.add(new Update(row, 1)));
             before.forEach(row -> updates.add(new Update(row, -1)));
         }
+        updates.removeIf(update -> !changeFilter.test(spec.tableId(), update.row()));
         return serveUpdates(spec, updates);
+    }
+
+    /** Mostly shares a copy, at the reader's timestamp or just before, from the previous one or from the stored progress. */
+    @Override
+    public synchronized @Nullable CorrectedCopy findSharedCopy(
+            int copyId, long timestamp, CorrectedCopy.Corrector corrector) {
+        return !sharesCopies || timestamp < 1 || random.nextInt(4) == 0
+                ? null
+                : sharedCopies.compute(
+                        copyId,
+                        (_, base) -> corrector.correctCopy(
+                                this, random.nextInt(4) == 0 ? null : base, timestamp - random.nextInt(2)));
+    }
+
+    /** Makes {@link #readChanges} return only the rows that {@code filter} accepts with their table's id. */
+    void setChangeFilter(BiPredicate<Integer, Row> filter) {
+        changeFilter = filter;
+    }
+
+    public void enableSharedCopies() {
+        sharesCopies = true;
     }
 
     private static Stream<Row> rankProjections(Stream<Row> rows, ReadSpec.TopRows top, ReadSpec spec) {

@@ -1,6 +1,7 @@
 package dev.tidemark.dataflow;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.operator.FragmentChanges;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -14,6 +15,7 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.view.MaterializedViews;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,13 +71,29 @@ public final class ViewFixture {
                                 .orElse(-1);
                         UpdateCursor rows = progress < 0 || rebuild
                                 ? changes.computeRebuild(database, timestamp)
-                                : changes.computeChanges(database, progress, timestamp);
+                                : computeInShares(changes, progress, timestamp);
                         rows.drain(update -> database.addRow(copy.id(), update.row()));
                         database.upsertRow(SystemTables.VIEW_PROGRESS.id(), Row.of((long) copy.id(), timestamp));
                     }
                 }
             }
         }
+    }
+
+    /** Divides the changes by row between two computations, as the threads of a maintainer do by partition. */
+    private UpdateCursor computeInShares(FragmentChanges changes, long progress, long timestamp) {
+        Set<Integer> dividedIds = changes.getDivisibleTableIds();
+        if (dividedIds.isEmpty() || timestamp % 2 == 0) {
+            return changes.computeChanges(database, progress, timestamp);
+        }
+        List<Update> rows = new ArrayList<>();
+        for (int share : List.of(0, 1)) {
+            database.setChangeFilter(
+                    (tableId, row) -> (dividedIds.contains(tableId) ? row.hashCode() & 1 : 0) == share);
+            changes.computeChanges(database, progress, timestamp).drain(rows::add);
+        }
+        database.setChangeFilter((_, _) -> true);
+        return UpdateCursor.of(rows);
     }
 
     private void putView(ViewDefinition view) {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.operator.DataflowPlan;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
@@ -52,6 +55,7 @@ class ViewPropertyTest {
             generator = new PlanGenerator(random.nextLong(), true);
             database = new FakeDatabase(TestPlans.CATALOG, seed);
             database.setLimits(generator.generateLimits());
+            database.enableSharedCopies();
             views = new ViewFixture(database);
         }
 
@@ -59,7 +63,11 @@ class ViewPropertyTest {
             generator.writeRows(database, 60, (_, _) -> false);
             createView();
             createView();
-            Plan query = random.nextBoolean() ? definition : generator.generatePlan(random.nextInt(3));
+            Plan query = switch (random.nextInt(3)) {
+                case 0 -> definition;
+                case 1 -> selectByKey(definition);
+                default -> generator.generatePlan(random.nextInt(3));
+            };
             definition = query;
             DataflowPlan compiled = DataflowPlan.compile(
                     Optimizer.replan(substituteViews(query), database.getCatalog()), database.getCatalog());
@@ -82,6 +90,18 @@ class ViewPropertyTest {
                     assertThat(once.getErrors().isEmpty()).isTrue();
                 }
             });
+        }
+
+        private Plan selectByKey(Plan view) {
+            int column = random.nextInt(Math.min(2, view.types().size()));
+            return view.types().get(column).equals(SqlType.INT8)
+                    ? new Plan.Filter(
+                            view,
+                            new Expression.Comparison(
+                                    ComparisonOperator.EQUAL,
+                                    TestPlans.createColumn(column),
+                                    TestPlans.createConstant((long) random.nextInt(4))))
+                    : view;
         }
 
         private void createView() {

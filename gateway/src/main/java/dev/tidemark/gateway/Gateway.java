@@ -70,6 +70,7 @@ public final class Gateway implements AutoCloseable {
     private final ViewMaintenance viewMaintenance;
 
     private Gateway(
+            int nodeId,
             InetSocketAddress listenAddress,
             GatewayServices services,
             CarrierLoopGroup eventLoops,
@@ -87,7 +88,7 @@ public final class Gateway implements AutoCloseable {
         this.listener = binding.channel();
         Gauge.builder("tidemark.gateway.carriers", eventLoops, CarrierLoopGroup::getCarrierCount)
                 .register(meters);
-        this.viewMaintenance = ViewMaintenance.start(services.coordinator(), meters);
+        this.viewMaintenance = ViewMaintenance.start(nodeId, services.coordinator(), meters);
     }
 
     /** Listens at once. Until the cluster is available, connections are refused with 57P03. */
@@ -126,6 +127,7 @@ public final class Gateway implements AutoCloseable {
                 coordinator.getResources().cacheBytes(),
                 meters);
         return new Gateway(
+                options.nodeId(),
                 options.listenAddress(),
                 new GatewayServices(
                         coordinator,

@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.CorrectedCopy;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadShortcut;
@@ -94,6 +95,11 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
         DataSource viewSource = committed.openViewSource(timestamp);
         Overlay ownChanges = timestamp == currentTimestamp ? current : previous;
         return viewSource == null ? null : new OverlaySource(viewSource, catalog, timestamp, ownChanges, new Overlay());
+    }
+
+    @Override
+    public @Nullable CorrectedCopy findSharedCopy(int copyId, long timestamp, CorrectedCopy.Corrector corrector) {
+        return committed.findSharedCopy(copyId, timestamp - 1, corrector);
     }
 
     private TableDefinition getReadableTable(ReadSpec spec) {

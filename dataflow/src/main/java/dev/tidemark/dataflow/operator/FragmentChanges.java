@@ -21,6 +21,9 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -41,6 +44,8 @@ public final class FragmentChanges {
     /** Whether {@link #rows} yields additive rows that the replicas of the input have summed, and not the input rows. */
     private final boolean isAccumulatedByReplicas;
 
+    private final Set<Integer> divisibleTableIds = new HashSet<>();
+
     public FragmentChanges(ViewFragment fragment, TableDefinition.Index copy, Catalog catalog) {
         this.fragment = fragment;
         this.copy = copy;
@@ -59,6 +64,35 @@ public final class FragmentChanges {
                         fragment.createAccumulation(copy, linear.getFilter(), linear.outputs()),
                         0)
                 : compiler.compile(plan);
+        // A look-up in another view reads changes too, and needs all of them.
+        if (!isAccumulatedByReplicas && !Plans.containsNode(plan, Plan.ViewScan.class::isInstance)) {
+            Set<Integer> indivisibleIds = new HashSet<>();
+            classifyTables(plan, divisibleTableIds, indivisibleIds);
+            divisibleTableIds.removeAll(indivisibleIds);
+        }
+    }
+
+    /** Adds the tables in whose rows {@code plan} is linear to {@code linearIds}, and the others to {@code otherIds}. */
+    private static void classifyTables(Plan plan, Set<Integer> linearIds, Set<Integer> otherIds) {
+        switch (plan) {
+            case Plan.Scan scan -> linearIds.add(scan.tableId());
+            case Plan.Join join
+            when join.kind() != Plan.JoinKind.FULL -> {
+                classifyTables(join.left(), linearIds, otherIds);
+                classifyTables(join.right(), join.kind() == Plan.JoinKind.INNER ? linearIds : otherIds, otherIds);
+            }
+            case Plan.Filter _, Plan.Project _, Plan.FlatMap _, Plan.Union _ ->
+                Plans.getInputs(plan).forEach(input -> classifyTables(input, linearIds, otherIds));
+            default -> Plans.getInputs(plan).forEach(input -> classifyTables(input, otherIds, otherIds));
+        }
+    }
+
+    /**
+     * Returns the tables whose changes may be divided among several calls of {@link #computeChanges}. The results add up, if one
+     * of the calls also gets all changes of the other tables.
+     */
+    public Set<Integer> getDivisibleTableIds() {
+        return Collections.unmodifiableSet(divisibleTableIds);
     }
 
     /** Returns whether {@code failure} means that a range of changes is no longer retained, or too large to hold. */

@@ -64,6 +64,18 @@ final class FragmentCopies {
                 : Row.of(positions.stream().map(storedRow::get).toArray());
     }
 
+    /** The inverse of {@link #restoreKeyOrder}. */
+    Row toStoredOrder(Row additiveRow) {
+        if (copy == fragment.table().indexes().getFirst()) {
+            return additiveRow;
+        }
+        @Nullable Object[] values = new Object[positions.size()];
+        for (int column = 0; column < values.length; column++) {
+            values[positions.get(column)] = additiveRow.get(column);
+        }
+        return Row.of(values);
+    }
+
     /** Returns the read of the table that holds the copy of a fragment that is not local, for {@code keys} or for all rows. */
     ReadSpec createTableSpec(@Nullable List<Row> keys, StatementContext context) {
         KeyCondition condition = keys == null ? access.evaluateAccessPath(context) : access.createLookup(keys, context);

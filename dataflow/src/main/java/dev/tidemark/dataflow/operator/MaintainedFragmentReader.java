@@ -9,6 +9,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.CorrectedCopy;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -25,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the additive rows of a fragment that a maintainer stores: the stored rows, plus the change of the definition
  * between their progress timestamp and the timestamp of the read.
  *
- * <p>That change is normally a fraction of a second of updates. When it is large, such as after a sweep of an input, the
+ * <p>That change is normally a fraction of a second of updates, which frequent reads by key share. When it is large, such as after a sweep of an input, the
  * reader does not repeat the maintainer's work. It evaluates the definition if indexes make that cheap, and otherwise
  * waits for the maintainer, and corrects the later stored rows back to its own timestamp. Any thread may use it.
  */
@@ -45,6 +47,9 @@ final class MaintainedFragmentReader {
     private static final long KNOWN_PROGRESS_MICROS = 20_000;
     private static final int BUDGET_GROWTH_FACTOR = 8;
 
+    /** Shared corrections may read this many times the rows of a reader's own. */
+    private static final int SHARED_BUDGET_FACTOR = 2;
+
     /** Buffered rows may take the memory of a statement divided by this. More are left to the maintainer, or streamed. */
     private static final int BUFFER_MEMORY_DIVISOR = 4;
 
@@ -54,6 +59,7 @@ final class MaintainedFragmentReader {
     private final ViewFragment fragment;
     private final FragmentCopies copies;
     private final Node rows;
+    private final Supplier<Node> allRows;
     private final boolean definitionIsIndexed;
     private final List<Integer> keyColumns;
 
@@ -66,18 +72,28 @@ final class MaintainedFragmentReader {
     /** The result of {@link #readProgress} at {@code readTimestamp}. */
     private record KnownProgress(long readTimestamp, long progress) {}
 
-    /** {@code rows} yields the selected input rows as additive rows with a count of 1. */
-    MaintainedFragmentReader(ViewFragment fragment, FragmentCopies copies, Node rows, boolean definitionIsIndexed) {
+    /** {@code rows} yields the selected input rows as additive rows with a count of 1, and {@code allRows} those of the whole fragment. */
+    MaintainedFragmentReader(
+            ViewFragment fragment,
+            FragmentCopies copies,
+            Node rows,
+            Supplier<Node> allRows,
+            boolean definitionIsIndexed) {
         this.fragment = fragment;
         this.copies = copies;
         this.rows = rows;
+        this.allRows = allRows;
         this.definitionIsIndexed = definitionIsIndexed;
         this.keyColumns = IntStream.range(0, fragment.keyWidth()).boxed().toList();
     }
 
     /** Returns an operator that yields the changes of the rows, without loading them. */
     Operator resumeDefinition(Execution execution) {
-        Operator operator = rows.start(execution);
+        return resumeNode(rows, execution);
+    }
+
+    private static Operator resumeNode(Node node, Execution execution) {
+        Operator operator = node.start(execution);
         operator.resume();
         return operator;
     }
@@ -101,15 +117,72 @@ final class MaintainedFragmentReader {
     /** Returns at least the rows with {@code keys}, or null if the copy has errors, is not built or lags. */
     @Nullable
     UpdateCursor openRows(Execution execution, @Nullable List<Row> keys, long timestamp) {
+        UpdateCursor sharedRows = openSharedRows(execution, keys, timestamp);
+        if (sharedRows != null) {
+            return sharedRows;
+        }
         long progress = readProgress(execution, timestamp);
-        if (progress == ABSENT || progress == FAILED || progress == laggingProgress) {
+        if (!isUsable(progress)) {
             return null;
         }
         try {
             long rowBudget = execution.getLimits().maxViewLagRowCount();
-            return openCorrectedRows(execution, keys, timestamp, progress, timestamp, rowBudget);
+            return openCorrectedRows(
+                    execution, keys, CorrectedCopy.ofStoredRows(timestamp, progress), timestamp, rowBudget);
         } catch (MeteredSource.BudgetExceededException _) {
             laggingProgress = progress;
+            return null;
+        }
+    }
+
+    private boolean isUsable(long progress) {
+        return progress != ABSENT && progress != FAILED && progress != laggingProgress;
+    }
+
+    /** Returns at least the rows with {@code keys} from the corrections that the gateway's readers share, or null. */
+    private @Nullable UpdateCursor openSharedRows(Execution execution, @Nullable List<Row> keys, long timestamp) {
+        ReadSpec spec = copies.createTableSpec(keys, execution.getContext());
+        // No history hold covers the stored rows of a shared copy, so a long read must not use them.
+        CorrectedCopy shared = spec.condition() instanceof KeyCondition.Equal
+                ? execution
+                        .getSource()
+                        .findSharedCopy(
+                                copies.getCopy().id(),
+                                timestamp,
+                                (committed, base, last) ->
+                                        correctCopy(execution.createChild(false, committed), base, last))
+                : null;
+        if (shared == null) {
+            return null;
+        }
+        if (shared.timestamp() == timestamp) {
+            return applyCorrections(
+                    openStoredRows(execution, spec, shared.storedTimestamp()),
+                    spec,
+                    shared,
+                    new HashMap<>(),
+                    execution);
+        }
+        try {
+            return openCorrectedRows(
+                    execution, keys, shared, timestamp, execution.getLimits().maxViewLagRowCount());
+        } catch (MeteredSource.BudgetExceededException _) {
+            return null;
+        }
+    }
+
+    /** Implements {@link CorrectedCopy.Corrector}. */
+    private @Nullable CorrectedCopy correctCopy(Execution execution, @Nullable CorrectedCopy base, long timestamp) {
+        try (execution) {
+            long progress = base == null ? readProgress(execution, timestamp) : base.timestamp();
+            if (!isUsable(progress)) {
+                return null;
+            }
+            CorrectedCopy start = base == null ? CorrectedCopy.ofStoredRows(timestamp, progress) : base;
+            long rowBudget = SHARED_BUDGET_FACTOR * execution.getLimits().maxViewLagRowCount();
+            Map<Bytes, Row> changes = computeCorrections(execution, allRows.get(), progress, timestamp, rowBudget);
+            return changes == null ? null : start.addChanges(changes, keyColumns.size(), timestamp);
+        } catch (MeteredSource.BudgetExceededException _) {
             return null;
         }
     }
@@ -166,7 +239,7 @@ final class MaintainedFragmentReader {
             }
             factChanges.drain(update -> {
                 execution.reserveBytes(Execution.estimateBytes(update.row()));
-                addCorrection(corrections, update.row());
+                addCorrection(corrections, copies.toStoredOrder(update.row()));
             });
             return corrections;
         } catch (SqlException e) {
@@ -177,6 +250,7 @@ final class MaintainedFragmentReader {
         }
     }
 
+    /** Corrections have the columns of the copy. */
     private void addCorrection(Map<Bytes, Row> corrections, Row additiveRow) {
         corrections.merge(
                 KeyCodec.encodeColumns(additiveRow, keyColumns),
@@ -187,6 +261,10 @@ final class MaintainedFragmentReader {
     /** Returns all rows, or null if the definition must be evaluated. {@code execution} must read committed history. */
     @Nullable
     UpdateCursor openOrAwaitRows(Execution execution, long timestamp) {
+        UpdateCursor sharedRows = openSharedRows(execution, null, timestamp);
+        if (sharedRows != null) {
+            return sharedRows;
+        }
         long rowBudget = execution.getLimits().maxViewLagRowCount();
         long triedProgress = laggingProgress;
         // A read at a future timestamp returns once the replicas have reached it, so this loop needs no sleep.
@@ -199,7 +277,8 @@ final class MaintainedFragmentReader {
             }
             if (progress != ABSENT && progress != triedProgress) {
                 try {
-                    return openCorrectedRows(execution, null, readTimestamp, progress, timestamp, rowBudget);
+                    return openCorrectedRows(
+                            execution, null, CorrectedCopy.ofStoredRows(readTimestamp, progress), timestamp, rowBudget);
                 } catch (MeteredSource.BudgetExceededException _) {
                     laggingProgress = progress;
                     triedProgress = progress;
@@ -280,7 +359,10 @@ final class MaintainedFragmentReader {
     }
 
     private UpdateCursor openStoredRows(Execution execution, @Nullable List<Row> keys, long readTimestamp) {
-        ReadSpec spec = copies.createTableSpec(keys, execution.getContext());
+        return openStoredRows(execution, copies.createTableSpec(keys, execution.getContext()), readTimestamp);
+    }
+
+    private static UpdateCursor openStoredRows(Execution execution, ReadSpec spec, long readTimestamp) {
         return AccessPathEvaluator.isEmpty(spec.condition())
                 ? Cursors.EMPTY
                 : execution.getSource().read(spec, readTimestamp);
@@ -288,44 +370,47 @@ final class MaintainedFragmentReader {
 
     /** Returns null if the definition must be evaluated, because it has errors or its changes cannot be computed. */
     private @Nullable UpdateCursor openCorrectedRows(
-            Execution execution,
-            @Nullable List<Row> keys,
-            long readTimestamp,
-            long progress,
-            long timestamp,
-            long rowBudget) {
-        UpdateCursor stored = openStoredRows(execution, keys, readTimestamp);
+            Execution execution, @Nullable List<Row> keys, CorrectedCopy base, long timestamp, long rowBudget) {
+        ReadSpec spec = copies.createTableSpec(keys, execution.getContext());
+        UpdateCursor stored = openStoredRows(execution, spec, base.storedTimestamp());
         Map<Bytes, Row> corrections = null;
         try {
-            corrections = computeCorrections(execution, progress, timestamp, rowBudget);
-        } catch (SqlException e) {
-            if (!FragmentChanges.requiresRecomputation(e)) {
-                throw e;
-            }
+            corrections = computeCorrections(execution, rows, base.timestamp(), timestamp, rowBudget);
         } finally {
             if (corrections == null) {
                 stored.close();
             }
         }
-        return corrections == null
-                ? null
-                : retainRows(mergeCorrections(stored, corrections, execution), corrections.values(), execution);
+        return corrections == null ? null : applyCorrections(stored, spec, base, corrections, execution);
     }
 
+    /** Returns {@code stored}, the result of {@code spec}, with the corrections of {@code base} and with {@code corrections}. */
+    private UpdateCursor applyCorrections(
+            UpdateCursor stored, ReadSpec spec, CorrectedCopy base, Map<Bytes, Row> corrections, Execution execution) {
+        base.visitCorrections(spec, row -> addCorrection(corrections, row));
+        return retainRows(mergeCorrections(stored, corrections, execution), corrections.values(), execution);
+    }
+
+    /** Returns the change of {@code definition} from {@code progress}, or null if it has errors or cannot be computed. */
     private @Nullable Map<Bytes, Row> computeCorrections(
-            Execution execution, long progress, long timestamp, long rowBudget) {
+            Execution execution, Node definition, long progress, long timestamp, long rowBudget) {
         Map<Bytes, Row> corrections = new HashMap<>();
         try (Execution metered = execution.createChild(true, new MeteredSource(execution.getSource(), rowBudget))) {
-            Operator operator = resumeDefinition(metered);
+            Operator operator = resumeNode(definition, metered);
             long sign = Long.signum(timestamp - progress);
             for (Update update : bufferUpdates(
                     operator.advance(Math.min(progress, timestamp), Math.max(progress, timestamp)), metered)) {
                 if (ErrorRows.isError(update.row(), fragment.getAdditiveWidth())) {
                     return null;
                 }
-                addCorrection(
-                        corrections, AdditiveRows.multiply(update.row(), sign * update.diff(), keyColumns.size()));
+                Row change = AdditiveRows.multiply(update.row(), sign * update.diff(), keyColumns.size());
+                addCorrection(corrections, copies.toStoredOrder(change));
             }
+        } catch (SqlException e) {
+            if (!FragmentChanges.requiresRecomputation(e)) {
+                throw e;
+            }
+            return null;
         }
         return corrections;
     }
@@ -333,11 +418,11 @@ final class MaintainedFragmentReader {
     /** Streams the stored rows. Each key is output once, so no count is negative. */
     private UpdateCursor mergeCorrections(UpdateCursor stored, Map<Bytes, Row> corrections, Execution execution) {
         UpdateCursor corrected = execution.mapUpdates(stored, (update, output) -> {
-            Row row = copies.restoreKeyOrder(update.row());
+            Row row = update.row();
             Row correction = corrections.isEmpty() ? null : corrections.remove(KeyCodec.encodeColumns(row, keyColumns));
             Row sum = correction == null ? row : AdditiveRows.add(row, correction, keyColumns.size());
             if (sum != null) {
-                output.add(new Update(sum, 1));
+                output.add(new Update(copies.restoreKeyOrder(sum), 1));
             }
         });
         return Cursors.concatenate(List.of(
@@ -345,7 +430,7 @@ final class MaintainedFragmentReader {
                 Cursors.defer(
                         Cursors.EMPTY,
                         () -> Cursors.fromIterator(corrections.values().stream()
-                                .map(row -> new Update(row, 1))
+                                .map(row -> new Update(copies.restoreKeyOrder(row), 1))
                                 .iterator()))));
     }
 }

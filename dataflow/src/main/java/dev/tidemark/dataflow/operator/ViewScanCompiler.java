@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.base.Suppliers;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
@@ -17,6 +18,7 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Chooses how a {@link Plan.ViewScan} is executed. */
 final class ViewScanCompiler {
@@ -60,7 +62,7 @@ final class ViewScanCompiler {
         if (fragment.local() && fragment.layout() != null) {
             return new FragmentCopies(fragment, scan, keyColumns).createLocalScan(scan);
         }
-        Node definition = compileDefinition(scan, keyColumns);
+        Node definition = compileDefinition(scan.rows(), keyColumns);
         boolean indexed = analysis.isIndexedEvaluation(scan.rows());
         // Without aggregates, indexes on the inputs that the reader's own filter selects by cost what they return.
         boolean storedIsScanned = scan.access() instanceof AccessPath.Full;
@@ -75,29 +77,37 @@ final class ViewScanCompiler {
         }
         FragmentCopies copies = new FragmentCopies(fragment, scan, keyColumns);
         if (fragment.local()) {
-            return new StoredFragmentNode(definition, copies.createLocalScan(scan));
+            // Stored rows hold only committed data.
+            return new SnapshotChoiceNode(definition, copies.createLocalScan(scan));
         }
-        MaintainedFragmentReader reader = new MaintainedFragmentReader(fragment, copies, definition, indexed);
+        Supplier<Node> allRows =
+                Suppliers.memoize(() -> compileDefinition(Optimizer.replan(fragment.rows(), catalog), List.of()));
+        MaintainedFragmentReader reader = new MaintainedFragmentReader(fragment, copies, definition, allRows, indexed);
         Node general = new MaintainedFragmentNode(
                 definition,
                 keyColumns,
                 keys -> keys == null || keys.size() > MAX_FILTERED_KEY_COUNT
                         ? reader
                         : new MaintainedFragmentReader(
-                                fragment, copies, compileDefinition(narrowScan(keyColumns, keys), List.of()), indexed),
+                                fragment, copies, compileOnFirstUse(keyColumns, keys), allRows, indexed),
                 analysis.isResumable(scan.rows()) && !canInputFail(scan.rows()),
                 indexed || !keyColumns.isEmpty() || !hasFilteredScan(scan.rows()));
         AnchoredJoin anchored = AnchoredJoin.find(compiler, catalog, scan, keyColumns);
         return anchored == null ? general : new AnchoredGroupNode(anchored, reader, general);
     }
 
-    /** Compiles the input rows of {@code selection} into additive rows with a count of 1. */
-    private Node compileDefinition(Plan.ViewScan selection, List<Integer> keyColumns) {
-        List<Expression> columns =
-                new ArrayList<>(LinearPlan.createColumns(selection.rows().types()));
+    /** Compiles {@code rows}, some input rows of the fragment, into additive rows with a count of 1. */
+    private Node compileDefinition(Plan rows, List<Integer> keyColumns) {
+        List<Expression> columns = new ArrayList<>(LinearPlan.createColumns(rows.types()));
         columns.add(fragment.keyWidth(), new Expression.Constant(1L, SqlType.INT8));
-        return new ViewRowLimitNode(
-                compiler.compile(new Plan.Project(selection.rows(), columns), keyColumns), fragment);
+        return new ViewRowLimitNode(compiler.compile(new Plan.Project(rows, columns), keyColumns), fragment);
+    }
+
+    /** Returns the definition of the groups with {@code keys}. Planning it takes longer than a read that turns out not to need it. */
+    private Node compileOnFirstUse(List<Integer> keyColumns, List<Row> keys) {
+        Supplier<Node> definition = Suppliers.memoize(
+                () -> compileDefinition(narrowScan(keyColumns, keys).rows(), List.of()));
+        return execution -> definition.get().start(execution);
     }
 
     private boolean hasCopyFor(List<Integer> keyColumns) {

@@ -49,6 +49,14 @@ public interface DataSource {
         return servesCommittedHistory() ? this : null;
     }
 
+    /**
+     * Returns the stored copy {@code copyId} with committed corrections that concurrent readers share, or null. The result is as
+     * of {@code timestamp} only if reading nothing more is exact and leaves no dependency unrecorded, and otherwise slightly earlier.
+     */
+    default @Nullable CorrectedCopy findSharedCopy(int copyId, long timestamp, CorrectedCopy.Corrector corrector) {
+        return null;
+    }
+
     /** Returns whether several threads may open cursors at the same time, and each use its own. */
     default boolean isThreadSafe() {
         return false;

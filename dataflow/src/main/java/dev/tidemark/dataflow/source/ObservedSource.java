@@ -3,10 +3,14 @@ package dev.tidemark.dataflow.source;
 import dev.tidemark.core.Update;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Passes every read on to another source, and shows it to {@link #observeRead}. */
 public abstract class ObservedSource implements DataSource {
-    protected final DataSource source;
+    /** Readers at any timestamps share a copy as of the last multiple of this. */
+    private static final long SHARED_COPY_INTERVAL_MICROS = 4096;
+
+    private final DataSource source;
 
     protected ObservedSource(DataSource source) {
         this.source = source;
@@ -36,6 +40,12 @@ public abstract class ObservedSource implements DataSource {
     @Override
     public final UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
         return observeRead(spec, source.readChanges(spec, afterTimestamp, timestamp));
+    }
+
+    @Override
+    public final @Nullable CorrectedCopy findSharedCopy(int copyId, long timestamp, CorrectedCopy.Corrector corrector) {
+        return source.findSharedCopy(
+                copyId, timestamp - 1 - Math.floorMod(timestamp - 1, SHARED_COPY_INTERVAL_MICROS), corrector);
     }
 
     @Override

@@ -38,14 +38,19 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
                 nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, resources, transport, LeaderCaller.of(leader)));
         services.snapshots().startPolling();
         registry.gauge("tidemark.coordinator.history.holds", services.holds(), Set::size);
-        FunctionCounter.builder("tidemark.view.cache.hits", services.results(), ResultCache::getHitCount)
+        FunctionCounter.builder(
+                        "tidemark.view.cache.hits",
+                        services,
+                        shared ->
+                                shared.results().getHitCount() + shared.copies().getHitCount())
                 .register(registry);
     }
 
-    /** Returns what this gateway reports in its heartbeats, and frees its idle windows of changes. */
+    /** Returns what this gateway reports in its heartbeats, and frees its idle windows of changes and corrections of views. */
     public GatewayStatus getStatus() {
         long knownTimestamp = services.snapshots().getSnapshot().timestamp();
         services.recentChanges().discardIdleWindows(knownTimestamp);
+        services.copies().discardIdleCopies(knownTimestamp);
         return new GatewayStatus(
                 services.instanceId(),
                 services.holds().stream().mapToLong(HistoryHold::getTimestamp).reduce(knownTimestamp, Math::min));

@@ -8,6 +8,7 @@ import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.CorrectedCopy;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.PackedRows;
@@ -32,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,12 +59,19 @@ public final class ClusterSource implements DataSource {
     private final WorkerCall.Context context;
 
     private final ResultCache results;
+    private final SharedCopies copies;
     private final Supplier<Catalog> catalog;
     private final AtomicLong scannedRowCount = new AtomicLong();
     private final AtomicLong changeCount = new AtomicLong();
 
-    ClusterSource(Transport transport, WorkerCall.Context context, ResultCache results, Supplier<Catalog> catalog) {
+    ClusterSource(
+            Transport transport,
+            WorkerCall.Context context,
+            ResultCache results,
+            SharedCopies copies,
+            Supplier<Catalog> catalog) {
         this.results = results;
+        this.copies = copies;
 
         this.transport = transport;
         this.context = context;
@@ -71,12 +80,12 @@ public final class ClusterSource implements DataSource {
 
     /** Returns a source whose rows have the columns of {@code fixedCatalog}, whatever DDL follows. */
     public ClusterSource withCatalog(Catalog fixedCatalog) {
-        return new ClusterSource(transport, context, results, () -> fixedCatalog);
+        return new ClusterSource(transport, context, results, copies, () -> fixedCatalog);
     }
 
     /** Returns a source whose pages count in {@code memory} until they have been consumed. */
     public ClusterSource withMemory(MemoryContext memory) {
-        return new ClusterSource(transport, context.withMemory(memory), results, catalog);
+        return new ClusterSource(transport, context.withMemory(memory), results, copies, catalog);
     }
 
     /** Changes with the timestamps of their transactions, in no order. */
@@ -125,6 +134,17 @@ public final class ClusterSource implements DataSource {
                 spec, timestamp, JOIN_GROUP_COST, _ -> shortcut.opener().apply(this));
     }
 
+    @Override
+    public @Nullable CorrectedCopy findSharedCopy(int copyId, long timestamp, CorrectedCopy.Corrector corrector) {
+        return context.replicaIndex() != null
+                ? null
+                : copies.findCopy(
+                        copyId,
+                        timestamp,
+                        context.cancellation().get(),
+                        base -> corrector.correctCopy(this, base, timestamp));
+    }
+
     private UpdateCursor readCached(
             ReadSpec spec, long timestamp, long readCost, Function<ReadSpec, UpdateCursor> opener) {
         return ResultCache.isCacheable(spec) && usesSharedChanges(spec)
@@ -153,6 +173,11 @@ public final class ClusterSource implements DataSource {
     @Override
     public boolean isThreadSafe() {
         return true;
+    }
+
+    /** Returns the part of {@link #readChanges} that is in the partitions that {@code isIncluded} accepts. */
+    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp, IntPredicate isIncluded) {
+        return new Cursor(startRead(spec, afterTimestamp, timestamp, false, () -> null, isIncluded), true);
     }
 
     /** Returns the changes in {@code (afterTimestamp, timestamp]}, per transaction. */
@@ -196,7 +221,7 @@ public final class ClusterSource implements DataSource {
     private HistoryCursor openCursor(
             ReadSpec spec, @Nullable Long afterTimestamp, long timestamp, boolean withTimestamps) {
         return new Cursor(
-                startRead(spec, afterTimestamp, timestamp, withTimestamps, () -> null), afterTimestamp != null);
+                startRead(spec, afterTimestamp, timestamp, withTimestamps, () -> null, null), afterTimestamp != null);
     }
 
     private WorkerCall startRead(
@@ -204,7 +229,8 @@ public final class ClusterSource implements DataSource {
             @Nullable Long afterTimestamp,
             long timestamp,
             boolean withTimestamps,
-            Supplier<@Nullable RowLocalWrite> write) {
+            Supplier<@Nullable RowLocalWrite> write,
+            @Nullable IntPredicate isIncluded) {
         TableDefinition table = catalog.get().getTable(spec.tableId());
         int partitionCount = context.topology().get().getPartitionCount();
         Set<Bytes> primaryKeys = spec.reduction() == null ? Updates.findPrimaryKeys(spec, table) : null;
@@ -213,6 +239,9 @@ public final class ClusterSource implements DataSource {
         Collection<Integer> partitions = keysByPartition != null
                 ? keysByPartition.keySet()
                 : IntStream.range(0, partitionCount).boxed().toList();
+        if (isIncluded != null) {
+            partitions = partitions.stream().filter(isIncluded::test).toList();
+        }
         return new WorkerCall(context, partitions, isBulk(spec, afterTimestamp), (worker, cursors, isBulk) -> {
             ReadSpec workerSpec = keysByPartition == null || cursors.size() == keysByPartition.size()
                     ? spec
@@ -261,7 +290,7 @@ public final class ClusterSource implements DataSource {
         private @Nullable RowLocalWrite write;
 
         private Scan(ReadSpec spec, long timestamp) {
-            call = startRead(spec, null, timestamp, false, () -> write);
+            call = startRead(spec, null, timestamp, false, () -> write, null);
         }
 
         @Override

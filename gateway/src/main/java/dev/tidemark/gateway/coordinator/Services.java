@@ -34,6 +34,7 @@ record Services(
         RecentChanges recentChanges,
         CheapPlans cheapPlans,
         ResultCache results,
+        SharedCopies copies,
         Set<HistoryHold> holds,
         Cancellation shutdown) {
     static Services create(
@@ -62,6 +63,7 @@ record Services(
                 recentChanges,
                 new CheapPlans(),
                 new ResultCache(resources.memory(), recentChanges),
+                new SharedCopies(resources.memory()),
                 ConcurrentHashMap.newKeySet(),
                 new Cancellation());
     }
@@ -87,6 +89,7 @@ record Services(
                         replicaIndex,
                         memory),
                 results,
+                copies,
                 catalog);
     }
 }

@@ -23,7 +23,9 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,11 @@ final class CopyMaintainer implements AutoCloseable {
     /** A suspended copy is built again after this long, in case its inputs were corrected. */
     private static final long SUSPENSION_MICROS = TimeUnit.MINUTES.toMicros(10);
 
+    /** A step that reads more rows than this is repeated on {@link #SHARE_COUNT} threads, as are the following large ones. */
+    private static final long MAX_SERIAL_ROW_COUNT = 50_000;
+
+    private static final int SHARE_COUNT = 6;
+
     private final Coordinator coordinator;
     private final Cancellation cancellation;
     private final ProgressWriter writer;
@@ -53,6 +60,7 @@ final class CopyMaintainer implements AutoCloseable {
     private CatchUpPolicy catchUpPolicy = new CatchUpPolicy();
     private long compiledVersion;
     private boolean needsRebuild;
+    private boolean wasStepLarge;
     private DataflowLimits limits = DataflowLimits.DEFAULT;
 
     CopyMaintainer(
@@ -142,20 +150,53 @@ final class CopyMaintainer implements AutoCloseable {
 
     private void applyChanges(ClusterSource source, Catalog catalog, long progress, long latestTimestamp) {
         long stepEnd = catchUpPolicy.chooseStepEnd(progress, latestTimestamp);
-        WideningGuard guard = new WideningGuard(source);
+        FragmentChanges compiled = compileChanges(catalog);
+        Set<Integer> divisibleIds = compiled.getDivisibleTableIds();
+        long firstChangeCount = 0;
+        boolean isParallel = wasStepLarge && !divisibleIds.isEmpty();
+        if (!isParallel) {
+            try {
+                DataSource serial = divisibleIds.isEmpty() ? source : new MeteredSource(source, MAX_SERIAL_ROW_COUNT);
+                commitChanges(compiled, List.of(serial), progress, stepEnd);
+            } catch (MeteredSource.BudgetExceededException _) {
+                firstChangeCount = source.getChangeCount();
+                isParallel = true;
+            }
+        }
+        if (isParallel) {
+            List<DataSource> shares = IntStream.range(0, SHARE_COUNT)
+                    .<DataSource>mapToObj(index -> new ChangeShare(source, divisibleIds, index, SHARE_COUNT))
+                    .toList();
+            commitChanges(compiled, shares, progress, stepEnd);
+        }
+        long changeCount = source.getChangeCount() - firstChangeCount;
+        wasStepLarge = changeCount > MAX_SERIAL_ROW_COUNT / 2;
+        catchUpPolicy.recordStep(stepEnd - progress, changeCount);
+    }
+
+    /** Commits the sum of the changes that each of {@code sources} yields. */
+    private void commitChanges(FragmentChanges compiled, List<DataSource> sources, long progress, long timestamp) {
+        WideningGuard guard = new WideningGuard();
+        DataflowLimits shareLimits = sources.size() == 1 ? limits : limits.divideAmong(sources.size());
+        List<UpdateCursor> cursors = sources.stream()
+                .map(source -> compiled.computeChanges(
+                        createEnvironment(guard.observeSource(source), shareLimits), progress, timestamp))
+                .toList();
         commitRows(
-                compileChanges(catalog).computeChanges(createEnvironment(guard), progress, stepEnd),
+                cursors.size() == 1
+                        ? cursors.getFirst()
+                        : new ParallelCursor(cursors, limits.executors().joinHelpers()),
                 guard,
                 OptionalLong.of(progress),
-                stepEnd);
-        catchUpPolicy.recordStep(stepEnd - progress, source.getChangeCount());
+                timestamp);
     }
 
     private void rebuildCopy(DataSource source, Catalog catalog, OptionalLong progress, long timestamp) {
         rebuildCount.increment();
-        WideningGuard guard = new WideningGuard(source);
+        WideningGuard guard = new WideningGuard();
         commitRows(
-                compileChanges(catalog).computeRebuild(createEnvironment(guard), timestamp),
+                compileChanges(catalog)
+                        .computeRebuild(createEnvironment(guard.observeSource(source), limits), timestamp),
                 guard,
                 progress,
                 timestamp);
@@ -163,8 +204,8 @@ final class CopyMaintainer implements AutoCloseable {
         catchUpPolicy = new CatchUpPolicy();
     }
 
-    private Environment createEnvironment(DataSource source) {
-        return QueryEnvironments.create(source, StatementContext.EMPTY, cancellation, limits);
+    private Environment createEnvironment(DataSource source, DataflowLimits sourceLimits) {
+        return QueryEnvironments.create(source, StatementContext.EMPTY, cancellation, sourceLimits);
     }
 
     private void commitRows(UpdateCursor additiveRows, WideningGuard guard, OptionalLong progress, long timestamp) {

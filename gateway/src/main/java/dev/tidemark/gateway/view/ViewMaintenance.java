@@ -1,20 +1,23 @@
 package dev.tidemark.gateway.view;
 
+import com.google.common.collect.Maps;
 import dev.tidemark.core.Cancellation;
-import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.dataflow.source.ViewProgress;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewFragment;
 import io.micrometer.core.instrument.MeterRegistry;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,19 +25,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs on every gateway, and maintains the stored copies of all view fragments while this gateway holds the lease.
+ * Runs on every gateway, and maintains its share of the stored copies of view fragments.
  *
- * <p>The lease is a row of {@link SystemTables#VIEW_PROGRESS} that its holder keeps setting to the latest timestamp. Any
- * gateway takes it over once it is stale.
+ * <p>Each gateway has a <em>heartbeat</em>, a row of {@link SystemTables#VIEW_PROGRESS} with a negative key that it keeps setting to the
+ * latest timestamp. Rendezvous hashing assigns the copies to the gateways with recent heartbeats, so only those of a gateway
+ * that joins or stops move.
  */
 public final class ViewMaintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ViewMaintenance.class);
 
-    /** No table has this id. */
-    private static final int LEASE_KEY = 0;
-
-    private static final long LEASE_RENEWAL_MICROS = 500_000;
-    private static final long LEASE_TIMEOUT_MICROS = 3_000_000;
+    private static final long HEARTBEAT_INTERVAL_MICROS = 500_000;
+    private static final long HEARTBEAT_TIMEOUT_MICROS = 3_000_000;
     private static final Duration CHECK_DELAY = Duration.ofMillis(100);
 
     /** The pause between two transactions of one copy. Readers catch up on the changes of about this long. */
@@ -44,27 +45,30 @@ public final class ViewMaintenance implements AutoCloseable {
 
     private final Coordinator coordinator;
     private final MeterRegistry meters;
-    private final PeriodicTask task = new PeriodicTask("view-lease");
+    private final PeriodicTask task = new PeriodicTask("view-assignment");
     private final Cancellation cancellation = task.getCancellation();
     private final ProgressWriter writer;
     private final Map<Integer, RunningCopy> runningCopies = new ConcurrentHashMap<>();
 
-    /** The values that this gateway last tried to give the lease. It holds the lease while the row has one of them. */
-    private long confirmedLease = -1;
+    private final int heartbeatKey;
 
-    private long attemptedLease = -1;
+    /** The heartbeat keys of the gateways that were live at {@link #membersTimestamp}. */
+    private List<Integer> members = List.of();
+
+    private long membersTimestamp;
     private long cleanedVersion = -1;
     private volatile long latestTimestamp;
 
-    private ViewMaintenance(Coordinator coordinator, MeterRegistry meters) {
+    private ViewMaintenance(int nodeId, Coordinator coordinator, MeterRegistry meters) {
+        this.heartbeatKey = -1 - nodeId;
         this.coordinator = coordinator;
         this.meters = meters;
         this.writer = new ProgressWriter(coordinator, cancellation);
     }
 
     /** Starts in the background; it does not wait for the cluster. */
-    public static ViewMaintenance start(Coordinator coordinator, MeterRegistry meters) {
-        ViewMaintenance maintenance = new ViewMaintenance(coordinator, meters);
+    public static ViewMaintenance start(int nodeId, Coordinator coordinator, MeterRegistry meters) {
+        ViewMaintenance maintenance = new ViewMaintenance(nodeId, coordinator, meters);
         meters.gauge("tidemark.view.lag.seconds", maintenance, ViewMaintenance::getLagSeconds);
         meters.gauge("tidemark.view.maintained.copies", maintenance.runningCopies, Map::size);
         meters.counter(CopyMaintainer.BUILDS_METRIC);
@@ -87,44 +91,63 @@ public final class ViewMaintenance implements AutoCloseable {
                 .flatMap(view -> view.listFragments().stream())
                 .filter(fragment -> !fragment.local())
                 .toList();
-        if (fragments.isEmpty() || !holdLease()) {
-            stopCopiesExcept(Set.of());
-            return;
+        if (!fragments.isEmpty()) {
+            refreshMembers();
         }
-        stopCopiesExcept(catalog.tables().keySet());
+        Set<Integer> assignedIds = new HashSet<>();
         for (ViewFragment fragment : fragments) {
-            fragment.table()
-                    .indexes()
-                    .forEach(copy -> runningCopies.computeIfAbsent(copy.id(), _ -> startCopy(fragment, copy)));
+            for (TableDefinition.Index copy : fragment.table().indexes()) {
+                if (isAssigned(copy.id(), heartbeatKey, members)) {
+                    assignedIds.add(copy.id());
+                    runningCopies.computeIfAbsent(copy.id(), _ -> startCopy(fragment, copy));
+                }
+            }
         }
-        if (cleanedVersion != catalog.version()) {
+        stopCopiesExcept(assignedIds);
+        if (!assignedIds.isEmpty() && cleanedVersion != catalog.version()) {
             deleteObsoleteProgress(catalog);
             cleanedVersion = catalog.version();
         }
     }
 
-    /** Renews or takes the lease when that is due, and returns whether this gateway holds it. */
-    private boolean holdLease() {
+    /** Returns whether the table {@code copyId} belongs to {@code member}, among {@code members}. */
+    private static boolean isAssigned(int copyId, int member, List<Integer> members) {
+        return members.stream()
+                .max(Comparator.comparingLong(
+                        candidate -> HashCommon.murmurHash3(((long) candidate << Integer.SIZE) + copyId)))
+                .equals(Optional.of(member));
+    }
+
+    /** Reads the heartbeats, and renews this gateway's, when that is due. */
+    private void refreshMembers() {
         long timestamp = coordinator.readLatestTimestamp(cancellation);
         latestTimestamp = timestamp;
-        OptionalLong lease = ViewProgress.readProgress(coordinator.openSource(cancellation), LEASE_KEY, timestamp);
-        boolean held =
-                lease.isPresent() && (lease.getAsLong() == confirmedLease || lease.getAsLong() == attemptedLease);
-        if (lease.isPresent() && timestamp - lease.getAsLong() < (held ? LEASE_RENEWAL_MICROS : LEASE_TIMEOUT_MICROS)) {
-            return held;
+        if (members.contains(heartbeatKey) && timestamp - membersTimestamp < HEARTBEAT_INTERVAL_MICROS) {
+            return;
         }
-        // The outcome of a renewal can be unknown. A takeover is not recorded before it commits, because two gateways
-        // may attempt it with the same timestamp.
-        attemptedLease = held ? timestamp : -1;
-        writer.compareAndSet(LEASE_KEY, lease, timestamp);
-        confirmedLease = timestamp;
-        if (!held) {
-            LOG.info("This gateway now maintains the materialized views");
-        }
-        return true;
+        Map<Integer, Long> rows = readProgressRows();
+        Long heartbeat = rows.get(heartbeatKey);
+        writer.compareAndSet(
+                heartbeatKey, heartbeat == null ? OptionalLong.empty() : OptionalLong.of(heartbeat), timestamp);
+        // A gateway that joins takes nothing until its next call, by when those that join with it are listed too.
+        members = List.copyOf(Maps.filterEntries(
+                        rows, row -> row.getKey() < 0 && timestamp - row.getValue() < HEARTBEAT_TIMEOUT_MICROS)
+                .keySet());
+        membersTimestamp = timestamp;
+    }
+
+    private Map<Integer, Long> readProgressRows() {
+        Map<Integer, Long> rows = new HashMap<>();
+        coordinator
+                .openSource(cancellation)
+                .read(ReadSpec.of(SystemTables.VIEW_PROGRESS.id(), KeyCondition.ALL), latestTimestamp)
+                .drain(update -> rows.put(
+                        Math.toIntExact(update.row().getLong(0)), update.row().getLong(1)));
+        return rows;
     }
 
     private RunningCopy startCopy(ViewFragment fragment, TableDefinition.Index copy) {
+        LOG.info("This gateway now maintains the materialized view storage {}", copy.name());
         PeriodicTask copyTask =
                 new PeriodicTask("view-maintenance-" + fragment.table().name());
         CopyMaintainer maintainer = new CopyMaintainer(
@@ -144,19 +167,11 @@ public final class ViewMaintenance implements AutoCloseable {
 
     /** Ids are never reused, so a row whose id was assigned and is not in {@code catalog} belongs to a dropped table. */
     private void deleteObsoleteProgress(Catalog catalog) {
-        List<Update> rows = new ArrayList<>();
-        coordinator
-                .openSource(cancellation)
-                .read(ReadSpec.of(SystemTables.VIEW_PROGRESS.id(), KeyCondition.ALL), latestTimestamp)
-                .drain(rows::add);
-        for (Update update : rows) {
-            int tableId = Math.toIntExact(update.row().getLong(0));
-            if (tableId != LEASE_KEY
-                    && tableId < catalog.nextId()
-                    && !catalog.tables().containsKey(tableId)) {
-                writer.deleteRow(tableId, update.row().getLong(1));
+        readProgressRows().forEach((tableId, progress) -> {
+            if (tableId >= 0 && tableId < catalog.nextId() && !catalog.tables().containsKey(tableId)) {
+                writer.deleteRow(tableId, progress);
             }
-        }
+        });
     }
 
     @Override

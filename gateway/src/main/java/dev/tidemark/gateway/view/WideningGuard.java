@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Stops one maintenance transaction that writes far more than it reads. A few bytes of input can stand for more rows of a join
  * or a set-returning function than the disks hold, and a node stops when its disk is full. Any thread may read through it.
  */
-final class WideningGuard extends ObservedSource {
+final class WideningGuard {
     /** A transaction may write this much whatever it reads. */
     static final long MAX_UNCHECKED_BYTES = 4L << 30;
 
@@ -25,8 +25,14 @@ final class WideningGuard extends ObservedSource {
     private final AtomicLong readBytes = new AtomicLong();
     private long writtenBytes;
 
-    WideningGuard(DataSource source) {
-        super(source);
+    /** Returns {@code source}, whose rows count as read by the transaction. */
+    DataSource observeSource(DataSource source) {
+        return new ObservedSource(source) {
+            @Override
+            protected UpdateCursor observeRead(ReadSpec spec, UpdateCursor updates) {
+                return countReadRows(updates);
+            }
+        };
     }
 
     /** Counts a row of the transaction, and throws 54000 past the limit. One thread calls it. */
@@ -39,8 +45,7 @@ final class WideningGuard extends ObservedSource {
         }
     }
 
-    @Override
-    protected UpdateCursor observeRead(ReadSpec spec, UpdateCursor cursor) {
+    private UpdateCursor countReadRows(UpdateCursor cursor) {
         return Cursors.create(
                 () -> {
                     List<Update> batch = cursor.next();

@@ -23,7 +23,8 @@ class WideningGuardTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 100})
     void outputIsLimitedByTheLargerOfTheFixedSizeAndAMultipleOfTheInput(int inputRowCount) {
-        WideningGuard guard = new WideningGuard(new DataSource() {
+        WideningGuard guard = new WideningGuard();
+        DataSource source = guard.observeSource(new DataSource() {
             @Override
             public UpdateCursor read(ReadSpec spec, long timestamp) {
                 return UpdateCursor.of(Collections.nCopies(inputRowCount, new Update(MEGABYTE_ROW, 1)));
@@ -34,7 +35,7 @@ class WideningGuardTest {
                 return read(spec, timestamp);
             }
         });
-        guard.readChanges(ReadSpec.of(1, KeyCondition.ALL), 0, 1).drain(_ -> {});
+        source.readChanges(ReadSpec.of(1, KeyCondition.ALL), 0, 1).drain(_ -> {});
 
         long allowedRowCount = Math.max(UNCHECKED_ROW_COUNT, (long) WideningGuard.MAX_WIDENING_FACTOR * inputRowCount);
         LongStream.range(0, allowedRowCount).forEach(_ -> guard.countWrittenRow(MEGABYTE_ROW));

@@ -61,50 +61,35 @@ public record ViewDefinition(
     }
 
     public ViewDefinition withReferences(Map<Integer, Set<Integer>> columns, SchemaReferences references) {
-        return new ViewDefinition(
-                id,
-                name,
-                materialized,
-                columnNames,
-                queryText,
-                plan,
-                dependencyIds,
-                indexes,
-                fragments,
-                resultTable,
-                columns,
-                references);
+        return copyWith(plan, indexes, fragments, columns, references);
     }
 
     public ViewDefinition withIndexes(List<TableDefinition.Index> newIndexes) {
-        return new ViewDefinition(
-                id,
-                name,
-                materialized,
-                columnNames,
-                queryText,
-                plan,
-                dependencyIds,
-                newIndexes,
-                fragments,
-                resultTable,
-                namedColumns,
-                schemaReferences);
+        return copyWith(plan, newIndexes, fragments, namedColumns, schemaReferences);
     }
 
     public ViewDefinition withStorage(Plan finishingPlan, @Nullable List<ViewFragment> newFragments) {
+        return copyWith(finishingPlan, indexes, newFragments, namedColumns, schemaReferences);
+    }
+
+    private ViewDefinition copyWith(
+            Plan newPlan,
+            List<TableDefinition.Index> newIndexes,
+            @Nullable List<ViewFragment> newFragments,
+            @Nullable Map<Integer, Set<Integer>> columns,
+            @Nullable SchemaReferences references) {
         return new ViewDefinition(
                 id,
                 name,
                 materialized,
                 columnNames,
                 queryText,
-                finishingPlan,
+                newPlan,
                 dependencyIds,
-                indexes,
+                newIndexes,
                 newFragments,
                 resultTable,
-                namedColumns,
-                schemaReferences);
+                columns,
+                references);
     }
 }

@@ -51,7 +51,8 @@ class BusyViewReadTest extends ThreeNodeFixture {
             strings = {
                 "SELECT depot, sum(weight) AS total FROM @ p GROUP BY 1",
                 "SELECT depot, 1000 * max(weight) + min(weight) AS total FROM @ p GROUP BY 1",
-                "SELECT t.depot, sum(weight) + max(weight) AS total FROM @ p JOIN trucks t ON t.id = p.truck GROUP BY 1"
+                "SELECT t.depot, sum(weight) + max(weight) AS total FROM @ p JOIN trucks t ON t.id = p.truck GROUP BY 1",
+                "SELECT t.depot, sum(weight * fee) + count(*) AS total FROM trucks t LEFT JOIN @ p ON t.id = p.truck GROUP BY 1"
             })
     void readsEqualTheDefinition(String definition) throws Exception {
         try (Connection connection = cluster.connect()) {

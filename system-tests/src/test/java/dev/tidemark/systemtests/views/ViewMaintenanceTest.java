@@ -1,0 +1,65 @@
+package dev.tidemark.systemtests.views;
+
+import static dev.tidemark.systemtests.fixture.Queries.countRows;
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.systemtests.fixture.TestCluster;
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The gateways divide the hidden tables among them, and the threads of each divide a large write. */
+class ViewMaintenanceTest extends ThreeNodeFixture {
+    private static final int TRUCK_COUNT = 100;
+    private static final List<String> JOINS = List.of("JOIN", "LEFT JOIN", "RIGHT JOIN");
+
+    @Test
+    void hiddenTablesAreMaintainedOnceAndFollowALargeWrite() throws SQLException {
+        try (Connection connection = cluster.connect()) {
+            executeAll(
+                    connection,
+                    "CREATE TABLE parcels (id int PRIMARY KEY, truck int, weight int)",
+                    "CREATE TABLE trucks (id int PRIMARY KEY, depot int)",
+                    "INSERT INTO trucks SELECT n, n FROM generate_series(1, " + TRUCK_COUNT + ") AS n",
+                    "INSERT INTO parcels SELECT n, n % 110, n FROM generate_series(1, 40000) AS n");
+            for (int index = 0; index < JOINS.size(); index++) {
+                executeAll(connection, "CREATE MATERIALIZED VIEW loads" + index + " AS " + createDefinition(index));
+            }
+            awaitWrittenRows(0);
+            TestCluster.waitUntil(
+                    "each hidden table has one maintainer",
+                    () -> ViewMetrics.sumCounter(cluster, "tidemark_view_maintained_copies") == JOINS.size());
+            double initialRowCount = countWrittenRows();
+
+            executeAll(
+                    connection,
+                    "SET tidemark.pipeline_mode = 'atomic'",
+                    "UPDATE trucks SET depot = depot + 1000 WHERE id <= 10; UPDATE parcels SET weight = weight + 1");
+
+            // Until then, reads of the whole views wait or evaluate their definitions.
+            awaitWrittenRows(initialRowCount);
+            for (int index = 0; index < JOINS.size(); index++) {
+                assertThat(countRows(connection, "SELECT * FROM loads" + index))
+                        .isEqualTo(countRows(connection, createDefinition(index)));
+            }
+        }
+    }
+
+    private static String createDefinition(int index) {
+        return "SELECT depot, count(*), sum(weight) FROM parcels p " + JOINS.get(index)
+                + " trucks t ON t.id = p.truck GROUP BY 1";
+    }
+
+    private void awaitWrittenRows(double initialRowCount) {
+        TestCluster.waitUntil(
+                "the maintainers have written the groups",
+                () -> countWrittenRows() >= initialRowCount + JOINS.size() * TRUCK_COUNT);
+    }
+
+    private double countWrittenRows() {
+        return ViewMetrics.sumCounter(cluster, "tidemark_view_rows_written_total");
+    }
+}
