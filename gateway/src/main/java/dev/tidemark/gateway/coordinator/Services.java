@@ -63,7 +63,7 @@ record Services(
                 recentChanges,
                 new CheapPlans(),
                 new ResultCache(resources.memory(), recentChanges),
-                new SharedCopies(resources.memory()),
+                new SharedCopies(resources.memory(), platform),
                 ConcurrentHashMap.newKeySet(),
                 new Cancellation());
     }

@@ -32,6 +32,7 @@ final class SharedCopies {
     private static final int MAX_TIMESTAMP_COUNT = 8;
 
     private final Map<Integer, SharedCopy> copies = new ConcurrentHashMap<>();
+    private final Platform platform;
     private final MemoryContext memory;
     private final long maxBytes;
     private final LongAdder hitCount = new LongAdder();
@@ -43,8 +44,9 @@ final class SharedCopies {
         CorrectedCopy computeCopy(@Nullable CorrectedCopy base);
     }
 
-    SharedCopies(MemoryPool pool) {
-        memory = pool.openContext(Cancellation::new, 0);
+    SharedCopies(MemoryPool pool, Platform platform) {
+        this.platform = platform;
+        memory = pool.openNonBlockingContext();
         maxBytes = pool.getCapacityBytes() / MEMORY_DIVISOR;
     }
 
@@ -116,7 +118,8 @@ final class SharedCopies {
                 if (isOwn) {
                     return runComputation(timestamp, base, computation, result);
                 }
-                CorrectedCopy copy = cancellation.await(result).orElse(null);
+                platform.awaitCompletion(result, cancellation);
+                CorrectedCopy copy = result.resultNow().orElse(null);
                 if (copy == null || copy.timestamp() == timestamp) {
                     return copy;
                 }

@@ -100,10 +100,11 @@ final class OpenTransaction {
         if (plan.isPointAccess()) {
             return admission.pointStatements();
         }
-        boolean scans = Plans.containsNode(
-                plan.getPlan().source(),
-                node -> node instanceof Plan.Scan scan
-                        && scan.access().getEqualityColumns().isEmpty());
+        boolean scans = !plan.getDataflow().isIndexed()
+                && Plans.containsNode(
+                        plan.getPlan().source(),
+                        node -> node instanceof Plan.Scan scan
+                                && scan.access().getEqualityColumns().isEmpty());
         return scans ? admission.scans() : admission.statements();
     }
 

@@ -21,7 +21,7 @@ class SharedCopiesTest {
     private static final long START_TIMESTAMP = 10_000_000;
 
     private final MemoryPool pool = new MemoryPool(1 << 20);
-    private final SharedCopies copies = new SharedCopies(pool);
+    private final SharedCopies copies = new SharedCopies(pool, Platform.SYSTEM);
     private final AtomicInteger restartCount = new AtomicInteger();
     private final AtomicInteger computationCount = new AtomicInteger();
 
