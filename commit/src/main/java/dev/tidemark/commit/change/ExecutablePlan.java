@@ -9,6 +9,7 @@ import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.plan.AggregateLayout;
 import dev.tidemark.sql.plan.LinearPlan;
@@ -32,6 +33,7 @@ public final class ExecutablePlan {
     private final int resultTypeHash;
     private final WriteStrategy writeStrategy;
     private final boolean callsSleep;
+    private final boolean deterministic;
     private final boolean singleScanQuery;
     private final boolean readsFewRows;
     private final boolean pointAccess;
@@ -50,6 +52,9 @@ public final class ExecutablePlan {
                 plan.source(),
                 node -> Plans.listOwnExpressions(node).stream()
                         .anyMatch(expression -> Expressions.containsNode(expression, Sleep::isCall)));
+        deterministic = !callsSleep
+                && settingNames.isEmpty()
+                && !Plans.containsNode(plan.source(), ExecutablePlan::variesByExecution);
         singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
         pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, catalog));
         readsFewRows = dataflow.isIndexed() || isTotal(plan.source());
@@ -94,6 +99,11 @@ public final class ExecutablePlan {
     /** Returns whether the statement calls {@code pg_sleep}, which only its session may do. */
     public boolean callsSleep() {
         return callsSleep;
+    }
+
+    /** Returns whether the result depends on nothing but the parameters and the tables, and evaluating it has no effect. */
+    public boolean isDeterministic() {
+        return deterministic;
     }
 
     /** Returns whether the statement is a query that only filters and projects one scan. */
@@ -157,6 +167,14 @@ public final class ExecutablePlan {
             case Plan.FlatMap _, Plan.ViewScan _, Plan.Input _ -> true;
             default -> false;
         };
+    }
+
+    private static boolean variesByExecution(Plan node) {
+        return node instanceof Plan.SystemScan
+                || node instanceof Plan.Ordinal
+                || node instanceof Plan.Input
+                || Plans.listOwnExpressions(node).stream()
+                        .anyMatch(expression -> Expressions.containsNode(expression, Intrinsics::readsTimeOrSeed));
     }
 
     private static boolean isTotal(Plan source) {

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Combinators of {@link UpdateCursor}s. A combined cursor closes the cursors that it was built from. */
@@ -157,6 +158,29 @@ public final class Cursors {
             }
         }
         return updates;
+    }
+
+    /**
+     * Reads {@code cursor} now, as long as its rows take at most {@code maxBytes} of heap. If it ends by then, the result has what
+     * {@code retainer} returns for them, and otherwise all rows of {@code cursor}.
+     */
+    public static UpdateCursor retainIfSmall(UpdateCursor cursor, long maxBytes, UnaryOperator<List<Update>> retainer) {
+        UpdateBatch rows = new UpdateBatch(1);
+        boolean isLarge = false;
+        try {
+            for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
+                rows.addAll(batch);
+                if (rows.getSizeBytes() > maxBytes) {
+                    isLarge = true;
+                    return concatenate(List.of(UpdateCursor.of(rows), cursor));
+                }
+            }
+        } finally {
+            if (!isLarge) {
+                cursor.close();
+            }
+        }
+        return UpdateCursor.of(retainer.apply(rows));
     }
 
     /** Returns the net effect of {@code updates}: retractions first, and otherwise in order of first occurrence. */

@@ -46,11 +46,12 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
                 .register(registry);
     }
 
-    /** Returns what this gateway reports in its heartbeats, and frees its idle windows of changes and corrections of views. */
+    /** Returns what this gateway reports in its heartbeats, and frees the shared state of readers that have stopped. */
     public GatewayStatus getStatus() {
         long knownTimestamp = services.snapshots().getSnapshot().timestamp();
         services.recentChanges().discardIdleWindows(knownTimestamp);
         services.copies().discardIdleCopies(knownTimestamp);
+        services.queries().discardQueries(knownTimestamp);
         return new GatewayStatus(
                 services.instanceId(),
                 services.holds().stream().mapToLong(HistoryHold::getTimestamp).reduce(knownTimestamp, Math::min));

@@ -68,7 +68,7 @@ final class ClusterTransaction implements Transaction {
         }
         checkNames(statement, catalog);
         state.setCatalog(catalog);
-        return openCursor(plan, statement, state.getSource(), null);
+        return openSingleQuery(plan, statement);
     }
 
     /**
@@ -84,6 +84,20 @@ final class ClusterTransaction implements Transaction {
             RetiredNames.checkUnchangedSince(
                     catalog, statement.namedColumns().get(), snapshot.getTimestamp(), SqlState.SERIALIZATION_FAILURE);
         }
+    }
+
+    /** A reader of one replica must see that replica's own rows. */
+    private UpdateCursor openSingleQuery(ExecutablePlan plan, Statement statement) {
+        Supplier<UpdateCursor> opener = () -> openCursor(plan, statement, state.getSource(), null);
+        return !plan.readsTables() || state.getOptions().replicaIndex() != null
+                ? opener.get()
+                : services.queries()
+                        .openQuery(
+                                plan,
+                                statement.context().parameters(),
+                                getReadTimestamp(),
+                                state.getCancellation(),
+                                opener);
     }
 
     private UpdateCursor runValidatedQuery(Statement statement) {

@@ -16,7 +16,6 @@ import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -219,23 +218,18 @@ final class ResultCache {
                 return opener.apply(spec);
             }
             UpdateCursor cursor = opener.apply(cachedSpec);
-            return Cursors.defer(cursor, () -> {
-                UpdateBatch rows = new UpdateBatch(1);
-                for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
-                    rows.addAll(batch);
-                    if (rows.getSizeBytes() > MAX_RESULT_BYTES) {
-                        return Cursors.concatenate(List.of(UpdateCursor.of(rows), cursor));
-                    }
-                }
-                Result result = switch (spec.reduction()) {
-                    case ReadSpec.TopRows top -> selectFirstRows(rows, null, top);
-                    case ReadSpec.Accumulate _ ->
-                        new Result(timestamp, Updates.applyChanges(spec, rows, List.of()), null);
-                    case null, default -> new Result(timestamp, new ArrayList<>(rows), null);
-                };
-                storeResult(entry, result);
-                return UpdateCursor.of(result.rows());
-            });
+            return Cursors.defer(
+                    cursor,
+                    () -> Cursors.retainIfSmall(cursor, MAX_RESULT_BYTES, rows -> {
+                        Result result = switch (spec.reduction()) {
+                            case ReadSpec.TopRows top -> selectFirstRows(rows, null, top);
+                            case ReadSpec.Accumulate _ ->
+                                new Result(timestamp, Updates.applyChanges(spec, rows, List.of()), null);
+                            case null, default -> new Result(timestamp, rows, null);
+                        };
+                        storeResult(entry, result);
+                        return result.rows();
+                    }));
         }
 
         /** Concurrent readers may replace a newer result by an older one, which is as exact. */

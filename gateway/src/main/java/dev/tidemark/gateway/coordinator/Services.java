@@ -35,6 +35,7 @@ record Services(
         CheapPlans cheapPlans,
         ResultCache results,
         SharedCopies copies,
+        SharedQueries queries,
         Set<HistoryHold> holds,
         Cancellation shutdown) {
     static Services create(
@@ -64,6 +65,7 @@ record Services(
                 new CheapPlans(),
                 new ResultCache(resources.memory(), recentChanges),
                 new SharedCopies(resources.memory(), platform),
+                new SharedQueries(platform),
                 ConcurrentHashMap.newKeySet(),
                 new Cancellation());
     }

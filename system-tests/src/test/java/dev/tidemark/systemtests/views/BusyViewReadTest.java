@@ -3,22 +3,30 @@ package dev.tidemark.systemtests.views;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.executeUpdate;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -97,6 +105,48 @@ class BusyViewReadTest extends ThreeNodeFixture {
         }
         for (Future<?> session : sessions) {
             session.get();
+        }
+    }
+
+    @Test
+    void concurrentQueriesShareOnlyResultsThatMustBeEqual() throws Exception {
+        Set<String> randomValues = ConcurrentHashMap.newKeySet();
+        try (Connection connection = cluster.connect(1)) {
+            String suffix = " FROM trucks, generate_series(1, 2) WHERE id = ? AS OF " + readLatestTimestamp(connection);
+            List<Callable<Integer>> readers = IntStream.range(0, READER_COUNT)
+                    .<Callable<Integer>>mapToObj(index -> () -> {
+                        try (Connection session = cluster.connect(1)) {
+                            executeAll(session, "SET application_name = 'reader" + index + "'");
+                            for (int id = 0; id < 12; id++) {
+                                assertThat(queryText(session, "SELECT max(id)" + suffix, id))
+                                        .isEqualTo(String.valueOf(id));
+                                assertThat(queryText(
+                                                session,
+                                                "SELECT max(id) || current_setting('application_name')" + suffix,
+                                                id))
+                                        .isEqualTo(id + "reader" + index);
+                                assertThat(randomValues.add(
+                                                queryText(session, "SELECT max(id) + random()" + suffix, id)))
+                                        .isTrue();
+                            }
+                        }
+                        return index;
+                    })
+                    .toList();
+            try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (Future<Integer> reader : threads.invokeAll(readers)) {
+                    reader.get();
+                }
+            }
+        }
+    }
+
+    private static String queryText(Connection connection, String sql, int parameter) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setInt(1, parameter);
+            ResultSet result = statement.executeQuery();
+            assertThat(result.next()).isTrue();
+            return result.getString(1);
         }
     }
 
