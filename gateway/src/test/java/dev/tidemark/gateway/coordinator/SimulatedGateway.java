@@ -49,6 +49,8 @@ final class SimulatedGateway {
                 shared.recentChanges(),
                 own.cheapPlans(),
                 shared.results(),
+                shared.copies(),
+                shared.queries(),
                 own.holds(),
                 own.shutdown()));
     }
