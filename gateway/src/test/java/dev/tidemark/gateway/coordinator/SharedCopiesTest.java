@@ -20,7 +20,7 @@ class SharedCopiesTest {
     private static final int COPY_ID = 7;
     private static final long START_TIMESTAMP = 10_000_000;
 
-    private final MemoryPool pool = new MemoryPool(1 << 20);
+    private final MemoryPool pool = new MemoryPool(1 << 30);
     private final SharedCopies copies = new SharedCopies(pool, Platform.SYSTEM);
     private final AtomicInteger restartCount = new AtomicInteger();
     private final AtomicInteger computationCount = new AtomicInteger();
@@ -35,7 +35,7 @@ class SharedCopiesTest {
             for (int step = 1; step <= stepCount; step++) {
                 // Two timestamps are in use at a time.
                 long timestamp = START_TIMESTAMP + 1000L * step + barrier.await() % 2;
-                assertThat(findCopy(timestamp, 100).timestamp()).isEqualTo(timestamp);
+                assertThat(findCopy(timestamp, 1 << 20).timestamp()).isEqualTo(timestamp);
             }
             return stepCount;
         };
