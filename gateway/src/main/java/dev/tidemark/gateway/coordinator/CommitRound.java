@@ -27,6 +27,9 @@ final class CommitRound {
     /** A large transaction makes its first attempt once a catch-up takes less than this, or is no faster than the last. */
     private static final long CAUGHT_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** A linear statement also does so after a catch-up of at most this many updates, whose duration is that of its round trips. */
+    private static final int CAUGHT_UP_UPDATE_COUNT = 256;
+
     private static final int MAX_INITIAL_CATCH_UP_COUNT = 8;
 
     private static final int MAX_MISMATCH_COUNT = 1_000;
@@ -126,12 +129,15 @@ final class CommitRound {
                 workspace.openStage().prepareCommit();
             }
             state.setPhase(Progress.Phase.CATCHING_UP);
+            long changeCount = state.getSource().getChangeCount();
             catchUpToLatestSnapshot();
             live.evaluateStatements();
             live.checkStagedKeys();
             long durationNanos = services.platform().getNanos() - catchUpStartNanos;
             hasCaughtUp = live.getError() != null
                     || durationNanos < CAUGHT_UP_NANOS
+                    || (RequestBuilder.isLinear(live)
+                            && state.getSource().getChangeCount() - changeCount <= CAUGHT_UP_UPDATE_COUNT)
                     || durationNanos >= previousDurationNanos
                     || count == MAX_INITIAL_CATCH_UP_COUNT;
             previousDurationNanos = durationNanos;

@@ -185,14 +185,17 @@ final class Stage {
         sendReferences();
         flushChunks(0);
         // All replicas derive their last chunks at the same time.
-        startPreparation(true);
+        StagePreparation preparation = startPreparation(true);
         source.checkStage(
                 WorkerProtocol.PREPARE_STAGE,
                 unverifiedPartitions,
                 partition -> new WorkerProtocol.PrepareStage(id, chunkTimestamp, partition, true));
         unverifiedPartitions.clear();
         unpreparedBytes = 0;
-        startPreparation(true).awaitWorkers(cancellation.get());
+        if (!preparation.awaitWorkers(cancellation.get())) {
+            // Its timeout has counted from before the first replica was ready.
+            startPreparation(true).awaitWorkers(cancellation.get());
+        }
     }
 
     private StagePreparation startPreparation(boolean includesPartialBatches) {

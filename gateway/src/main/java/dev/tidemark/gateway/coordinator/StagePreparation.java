@@ -28,11 +28,11 @@ final class StagePreparation {
     }
 
     /**
-     * Blocks until each worker has answered, failed or timed out.
+     * Blocks until each worker has answered, failed or timed out, and returns whether all have answered.
      *
      * @throws SqlException XX001 if a replica has derived a chunk with the wrong checksum
      */
-    void awaitWorkers(Cancellation cancellation) {
+    boolean awaitWorkers(Cancellation cancellation) {
         for (CompletableFuture<?> call : calls) {
             cancellation.await(call.handle((_, _) -> true));
             if (call.state() == Future.State.FAILED
@@ -41,5 +41,6 @@ final class StagePreparation {
                 throw error;
             }
         }
+        return calls.stream().noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 }
