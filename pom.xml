@@ -47,6 +47,13 @@
       </dependency>
       <dependency>
         <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-core</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
         <artifactId>tidemark-transport</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
@@ -221,6 +228,12 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <version>4.3.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.QueryEnvironment;
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.TransactionId;

@@ -2,7 +2,7 @@ package dev.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.transport.InMemoryNetwork;
@@ -15,7 +15,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -23,15 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Gateways on a {@link FakeCoordinator}, with the table {@code t (id, v)}. After each test nothing may be left open. */
 abstract class GatewayFixture {
     static final long FAILING_KEY = FakeCoordinator.FAILING_KEY;
-    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(20);
 
     final FakeCoordinator coordinator = new FakeCoordinator();
     final MeterRegistry meters = new SimpleMeterRegistry();
@@ -109,15 +105,5 @@ abstract class GatewayFixture {
     <T extends AutoCloseable> T register(T resource) {
         resources.push(resource);
         return resource;
-    }
-
-    static void waitUntil(BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
-        while (!condition.getAsBoolean()) {
-            assertThat(System.nanoTime() - deadlineNanos)
-                    .as("time past the deadline")
-                    .isNegative();
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
-        }
     }
 }

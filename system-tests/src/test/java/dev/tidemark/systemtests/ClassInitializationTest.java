@@ -12,8 +12,6 @@ import com.tngtech.archunit.core.domain.JavaCodeUnitReference;
 import com.tngtech.archunit.core.domain.JavaConstructor;
 import com.tngtech.archunit.core.domain.JavaMember;
 import com.tngtech.archunit.core.domain.JavaModifier;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -26,9 +24,7 @@ class ClassInitializationTest {
     @Test
     void noClassesNeedEachOtherToInitialize() {
         MutableGraph<JavaClass> dependencies = GraphBuilder.directed().build();
-        for (JavaClass type : new ClassFileImporter()
-                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                .importPackages("dev.tidemark")) {
+        for (JavaClass type : ProductClasses.CLASSES) {
             Set<JavaClass> requiredTypes = new HashSet<>(listInitializedSupertypes(type));
             type.getStaticInitializer()
                     .ifPresent(initializer -> collectUsedTypes(initializer, new HashSet<>(), requiredTypes));

@@ -1,10 +1,10 @@
 package dev.tidemark.systemtests;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static dev.tidemark.systemtests.ProductClasses.CLASSES;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.core.domain.JavaClass;
 import java.io.ObjectInputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,9 +13,6 @@ import org.junit.jupiter.api.Test;
 class ModuleOrderTest {
     private static final List<String> PRODUCT_MODULES =
             List.of("core", "sql", "dataflow", "transport", "log", "commit", "worker", "gateway", "server");
-    private static final JavaClasses CLASSES = new ClassFileImporter()
-            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            .importPackages("dev.tidemark");
 
     @Test
     void modulesDependOnlyOnEarlierModules() {
@@ -24,6 +21,15 @@ class ModuleOrderTest {
             laterModules.add("workload");
             assertIndependent(PRODUCT_MODULES.get(index), laterModules);
         }
+    }
+
+    @Test
+    void noTwoTopLevelClassesHaveOneName() {
+        assertThat(CLASSES.stream()
+                        .filter(JavaClass::isTopLevelClass)
+                        .map(JavaClass::getSimpleName)
+                        .filter(name -> !name.equals("package-info")))
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -1,7 +1,7 @@
 package dev.tidemark.worker;
 
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.codec.Codec;

@@ -1,12 +1,12 @@
 package dev.tidemark.worker;
 
 import dev.tidemark.commit.change.EncodedChanges;
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.RowReference;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.sequencer.Batch;
 import dev.tidemark.core.ByteWriter;

@@ -1,11 +1,11 @@
 package dev.tidemark.worker;
 
-import static dev.tidemark.worker.Polling.waitUntil;
+import static dev.tidemark.core.Conditions.waitUntil;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;

@@ -3,16 +3,16 @@ package dev.tidemark.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.ClusterUrl;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.dispatch.DispatchOptions;
 import dev.tidemark.workload.dispatch.DispatchRunner;
 import dev.tidemark.workload.freight.FreightReport;
 import dev.tidemark.workload.freight.RunFreightCommand;
-import dev.tidemark.workload.load.Json;
+import dev.tidemark.workload.load.SnakeCaseJson;
 import dev.tidemark.workload.load.TimingOptions;
 import dev.tidemark.workload.load.Violations;
 import java.io.IOException;
@@ -45,7 +45,7 @@ class WorkloadCommandTest {
                 .hasSize(2)
                 .allSatisfy(sweep -> assertThat(sweep.rowCount()).isBetween(4000L, 4999L));
         assertThat(report.phases().get("steady")).containsKeys("correction", "pipeline_split", "read_view", "ingest");
-        assertThat(Json.MAPPER
+        assertThat(SnakeCaseJson.MAPPER
                         .valueToTree(report)
                         .at("/phases/steady/correction/p99_millis")
                         .asDouble())
@@ -225,7 +225,7 @@ class WorkloadCommandTest {
         executeSql("CREATE TRIGGER %1$s BEFORE %2$s FOR EACH ROW EXECUTE FUNCTION %1$s()".formatted(name, event));
     }
 
-    private static StatementResult executeSql(String text) throws SQLException {
+    private static ClientResult executeSql(String text) throws SQLException {
         try (RetryingClient client = POSTGRES.connectToDatabase().openBulkClient()) {
             return client.read(Sql.of(text));
         }

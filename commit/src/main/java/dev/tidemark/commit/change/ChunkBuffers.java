@@ -1,8 +1,8 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;

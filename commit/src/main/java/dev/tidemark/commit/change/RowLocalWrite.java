@@ -5,9 +5,9 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.ExpressionCompiler;
-import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ConstantFolder;
+import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import java.util.List;
@@ -28,7 +28,7 @@ public record RowLocalWrite(List<Step> steps, TableDefinition target, int minRef
     static RowLocalWrite bindContext(ExecutablePlan plan, StatementContext context, RequestLimits limits) {
         WriteStrategy.RowLocal strategy = (WriteStrategy.RowLocal) plan.getWriteStrategy();
         List<Step> steps = strategy.steps().stream()
-                .map(step -> new Step(Expressions.bindContext(step.expression(), context), step.isFilter()))
+                .map(step -> new Step(ConstantFolder.bindContext(step.expression(), context), step.isFilter()))
                 .toList();
         return new RowLocalWrite(steps, Objects.requireNonNull(plan.getTargetTable()), limits.getMinReferencedBytes());
     }

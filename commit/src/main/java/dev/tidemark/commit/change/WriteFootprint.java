@@ -9,6 +9,7 @@ import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 import java.util.Objects;
@@ -77,7 +78,7 @@ public record WriteFootprint(
             return null;
         }
         Expression selection =
-                Expressions.bindContext(Objects.requireNonNullElse(scan.filter(), Expressions.TRUE), context);
+                ConstantFolder.bindContext(Objects.requireNonNullElse(scan.filter(), Expressions.TRUE), context);
         return EXPRESSION_CODEC.encode(selection).length <= MAX_PART_BYTES ? selection : null;
     }
 }

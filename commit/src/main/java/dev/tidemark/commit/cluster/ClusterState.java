@@ -3,6 +3,7 @@ package dev.tidemark.commit.cluster;
 import com.google.common.base.Verify;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.core.ByteReader;

@@ -1,12 +1,12 @@
 package dev.tidemark.commit.control;
 
 import dev.tidemark.commit.cluster.ClusterState;
-import dev.tidemark.commit.cluster.Topology;
-import dev.tidemark.commit.cluster.Topology.Node;
-import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.control.ClusterReport.NodeReport;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.ControlRecord.RetentionAdvanced;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.format.Topology.Node;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.SqlException;

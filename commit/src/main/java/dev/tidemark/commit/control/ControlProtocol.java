@@ -1,7 +1,7 @@
 package dev.tidemark.commit.control;
 
 import dev.tidemark.commit.cluster.ClusterState;
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;

@@ -1,8 +1,8 @@
 package dev.tidemark.commit.control;
 
-import dev.tidemark.commit.cluster.Topology;
-import dev.tidemark.commit.cluster.Topology.Node;
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.format.Topology.Node;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.transport.NodeAddress;

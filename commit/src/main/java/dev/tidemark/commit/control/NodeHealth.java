@@ -1,7 +1,7 @@
 package dev.tidemark.commit.control;
 
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.control.ClusterReport.NodeReport;
+import dev.tidemark.commit.format.Topology;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package dev.tidemark.commit.control;
 
-import dev.tidemark.commit.cluster.Topology;
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.format.Topology.Role;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,6 +1,5 @@
 package dev.tidemark.commit.format;
 
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package dev.tidemark.commit.sequencer;
 
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.SequencerRequest;

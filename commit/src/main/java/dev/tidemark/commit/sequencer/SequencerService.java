@@ -2,8 +2,8 @@ package dev.tidemark.commit.sequencer;
 
 import com.google.common.base.Verify;
 import dev.tidemark.commit.cluster.ClusterState;
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;

@@ -2,7 +2,7 @@ package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.cluster.ClusterState;
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.Program;
 import dev.tidemark.core.Bytes;

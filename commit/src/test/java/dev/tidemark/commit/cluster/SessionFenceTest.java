@@ -3,6 +3,7 @@ package dev.tidemark.commit.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.LinkedHashSet;

@@ -4,10 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.commit.cluster.Topology;
-import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.control.ControlProtocol.AssignRoles;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.transport.NodeAddress;
@@ -29,7 +29,7 @@ class ClusterControllerTest {
 
     @Test
     void waitsForTheInitialWorkersAndPlacesThemInGroups() {
-        SimulatedCluster cluster = new SimulatedCluster(6, 3);
+        SimulatedController cluster = new SimulatedController(6, 3);
         cluster.nodes.get(6).running = false;
         cluster.runFor(SETTLE_TIME);
         assertThat(cluster.getState().topology().version()).isZero();
@@ -43,9 +43,9 @@ class ClusterControllerTest {
 
     @Test
     void replicatesAgainOnlyAfterTheDownTimeoutAndRebalancesOnReturn() {
-        SimulatedCluster cluster = startCluster(4, 3);
+        SimulatedController cluster = startCluster(4, 3);
         cluster.nodes.get(4).running = false;
-        cluster.runFor(SimulatedCluster.DOWN_TIMEOUT.minusSeconds(1));
+        cluster.runFor(SimulatedController.DOWN_TIMEOUT.minusSeconds(1));
         assertThat(cluster.listPartitionCounts()).containsExactly(9, 9, 9, 9);
         cluster.runFor(SETTLE_TIME);
         assertThat(cluster.listPartitionCounts()).containsExactly(12, 12, 12, 0);
@@ -56,7 +56,7 @@ class ClusterControllerTest {
 
     @Test
     void formsGroupsAfterWorkersJoinOneByOneAndAfterOneReturns() {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         for (int count = 0; count < 3; count++) {
             cluster.addNode(EnumSet.of(Role.WORKER));
             cluster.runFor(SETTLE_TIME);
@@ -64,7 +64,7 @@ class ClusterControllerTest {
         assertTwoGroups(cluster);
 
         cluster.nodes.get(5).running = false;
-        cluster.runFor(SimulatedCluster.DOWN_TIMEOUT.plus(SETTLE_TIME));
+        cluster.runFor(SimulatedController.DOWN_TIMEOUT.plus(SETTLE_TIME));
         cluster.nodes.get(5).running = true;
         cluster.runFor(SETTLE_TIME);
         assertTwoGroups(cluster);
@@ -72,7 +72,7 @@ class ClusterControllerTest {
 
     @Test
     void drainsANodeOnlyAfterAReplacementHasJoined() {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         assertThatThrownBy(() -> cluster.controller.assignRoles(new AssignRoles(1, Set.of())))
                 .hasMessageContaining("add a node first");
         cluster.addNode(EnumSet.allOf(Role.class));
@@ -85,7 +85,7 @@ class ClusterControllerTest {
 
     @Test
     void refusesANodeThatReusesAnId() {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         Topology.Node duplicate = new Topology.Node(2, new NodeAddress("other", 1), EnumSet.allOf(Role.class));
         assertThatThrownBy(() -> cluster.controller.acceptHeartbeat(new Heartbeat(duplicate, 0, List.of(), null)))
                 .hasMessageContaining("id 2 belongs to the node at node:2");
@@ -93,9 +93,9 @@ class ClusterControllerTest {
 
     @Test
     void keepsTheLogForAReplicaUntilItIsDown() {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         cluster.nodes.get(3).running = false;
-        cluster.runFor(SimulatedCluster.DOWN_TIMEOUT.minusSeconds(1));
+        cluster.runFor(SimulatedController.DOWN_TIMEOUT.minusSeconds(1));
         assertThat(cluster.truncationTimestamp).isEqualTo(cluster.nodes.get(3).durableTimestamp);
         cluster.nodes.get(2).checkpointing = false;
         cluster.runFor(SETTLE_TIME);
@@ -104,17 +104,17 @@ class ClusterControllerTest {
 
     @Test
     void truncatesOnlyBelowCheckpointsThatSurviveAsManyFailuresAsTheLog() {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         cluster.nodes.get(3).running = false;
         cluster.runFor(ofSeconds(1));
         cluster.nodes.get(2).running = false;
-        cluster.runFor(SimulatedCluster.DOWN_TIMEOUT.multipliedBy(2));
+        cluster.runFor(SimulatedController.DOWN_TIMEOUT.multipliedBy(2));
         assertThat(cluster.truncationTimestamp).isEqualTo(cluster.nodes.get(2).durableTimestamp);
     }
 
     @Test
     void keepsHistoryForActiveReadsUpToTheLimit() {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         long readTimestamp = cluster.getState().lastTimestamp();
         assertThat(readTimestamp - cluster.getState().since()).isBetween(5_000_000L, 7_000_000L);
         cluster.nodes.get(2).oldestReadTimestamp = readTimestamp;
@@ -126,7 +126,7 @@ class ClusterControllerTest {
 
     @Test
     void keepsHistoryForABackupWhileItRenewsItsHold() {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         long backupTimestamp = cluster.getState().lastTimestamp();
         for (int renewal = 0; renewal < 10; renewal++) {
             cluster.controller.holdHistory(backupTimestamp);
@@ -139,10 +139,10 @@ class ClusterControllerTest {
 
     @Test
     void keepsOutcomesThroughAJumpOfTheWallClock() {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         long commitTimestamp = cluster.getState().lastTimestamp();
         cluster.wallOffsetMicros = TimeUnit.DAYS.toMicros(1);
-        cluster.runFor(SimulatedCluster.OUTCOME_RETENTION.minusSeconds(1));
+        cluster.runFor(SimulatedController.OUTCOME_RETENTION.minusSeconds(1));
         assertThat(cluster.getState().expiryTimestamp()).isBetween(1L, commitTimestamp);
         cluster.runFor(ofSeconds(4));
         assertThat(cluster.getState().expiryTimestamp()).isGreaterThan(commitTimestamp);
@@ -151,15 +151,17 @@ class ClusterControllerTest {
 
     @Test
     void acceptsNewIdsWhileTimestampsAreAheadOfTheWallClock() {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         for (int jump = 0; jump < 3; jump++) {
             cluster.wallOffsetMicros = TimeUnit.HOURS.toMicros(1);
             cluster.runFor(ofSeconds(3));
             cluster.wallOffsetMicros = 0;
-            cluster.runFor(SimulatedCluster.OUTCOME_RETENTION.multipliedBy(2));
+            cluster.runFor(SimulatedController.OUTCOME_RETENTION.multipliedBy(2));
             long ageMicros = cluster.getWallMicros() - cluster.getState().expiryTimestamp();
             assertThat(Duration.ofNanos(ageMicros * 1_000))
-                    .isBetween(SimulatedCluster.OUTCOME_RETENTION, SimulatedCluster.OUTCOME_RETENTION.plusSeconds(3));
+                    .isBetween(
+                            SimulatedController.OUTCOME_RETENTION,
+                            SimulatedController.OUTCOME_RETENTION.plusSeconds(3));
         }
     }
 
@@ -173,7 +175,7 @@ class ClusterControllerTest {
     @ParameterizedTest
     @EnumSource
     void outageConsumesNoRetention(Outage outage) {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         long commitTimestamp = cluster.getState().lastTimestamp();
         cluster.leading = outage != Outage.NO_LEADER;
         cluster.hasMajority = outage != Outage.NO_MAJORITY;
@@ -188,9 +190,9 @@ class ClusterControllerTest {
             node.serving = true;
             node.hasGateway = true;
         });
-        cluster.runFor(SimulatedCluster.HISTORY_RETENTION.minusSeconds(2));
+        cluster.runFor(SimulatedController.HISTORY_RETENTION.minusSeconds(2));
         assertThat(cluster.getState().since()).isLessThanOrEqualTo(commitTimestamp);
-        cluster.runFor(SimulatedCluster.OUTCOME_RETENTION.minus(SimulatedCluster.HISTORY_RETENTION));
+        cluster.runFor(SimulatedController.OUTCOME_RETENTION.minus(SimulatedController.HISTORY_RETENTION));
         assertThat(cluster.getState().expiryTimestamp()).isLessThanOrEqualTo(commitTimestamp);
         cluster.runFor(ofSeconds(5));
         assertThat(cluster.getState().since()).isGreaterThan(commitTimestamp);
@@ -199,7 +201,7 @@ class ClusterControllerTest {
 
     @Test
     void dropsTheStagesOfSilentGatewaysOnly() {
-        SimulatedCluster cluster = startCluster(3, 3);
+        SimulatedController cluster = startCluster(3, 3);
         cluster.proposeRecord(new ControlRecord.StageOpened(101, 1));
         cluster.proposeRecord(new ControlRecord.StageOpened(102, 2));
         cluster.nodes.get(2).running = false;
@@ -212,9 +214,9 @@ class ClusterControllerTest {
 
     @Test
     void doesNotCountSilenceFromBeforeItsLeadership() {
-        SimulatedCluster cluster = startCluster(4, 3);
+        SimulatedController cluster = startCluster(4, 3);
         cluster.leading = false;
-        cluster.runFor(SimulatedCluster.DOWN_TIMEOUT.multipliedBy(2));
+        cluster.runFor(SimulatedController.DOWN_TIMEOUT.multipliedBy(2));
         cluster.nodes.get(4).running = false;
         cluster.leading = true;
         cluster.runFor(ofSeconds(5));
@@ -224,7 +226,7 @@ class ClusterControllerTest {
     @Property(tries = 40, seed = "1")
     void convergesAfterRandomFailuresJoinsAndDrains(@ForAll long seed) {
         Random random = new Random(seed);
-        SimulatedCluster cluster = startCluster(3 + random.nextInt(5), 3);
+        SimulatedController cluster = startCluster(3 + random.nextInt(5), 3);
         for (int event = 0; event < 12; event++) {
             int nodeId = 1 + random.nextInt(cluster.nodes.size());
             switch (random.nextInt(4)) {
@@ -248,7 +250,7 @@ class ClusterControllerTest {
         }
     }
 
-    private static void assertTwoGroups(SimulatedCluster cluster) {
+    private static void assertTwoGroups(SimulatedController cluster) {
         assertThat(cluster.getState().topology().replicas().stream()
                         .map(Set::copyOf)
                         .distinct())
@@ -256,7 +258,7 @@ class ClusterControllerTest {
         assertThat(cluster.listPartitionCounts()).containsOnly(6);
     }
 
-    private static void drainIfPermitted(SimulatedCluster cluster, int nodeId) {
+    private static void drainIfPermitted(SimulatedController cluster, int nodeId) {
         try {
             cluster.controller.assignRoles(new AssignRoles(nodeId, Set.of()));
         } catch (SqlException refusal) {
@@ -264,8 +266,8 @@ class ClusterControllerTest {
         }
     }
 
-    private static SimulatedCluster startCluster(int nodeCount, int logCount) {
-        SimulatedCluster cluster = new SimulatedCluster(nodeCount, logCount);
+    private static SimulatedController startCluster(int nodeCount, int logCount) {
+        SimulatedController cluster = new SimulatedController(nodeCount, logCount);
         cluster.runFor(SETTLE_TIME);
         return cluster;
     }

@@ -13,7 +13,7 @@ import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Evaluator;
-import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.optimizer.CorrelatedAccess;
 import dev.tidemark.sql.plan.AccessPath;
 import java.util.ArrayList;

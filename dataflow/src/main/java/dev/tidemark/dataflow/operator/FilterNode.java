@@ -5,8 +5,8 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ExpressionCompiler;
 
 /** Passes the rows for which a predicate is true. */
 final class FilterNode extends LinearNode {

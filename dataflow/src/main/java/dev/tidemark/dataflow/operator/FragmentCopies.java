@@ -10,6 +10,7 @@ import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Accumulation;
@@ -128,7 +129,7 @@ final class FragmentCopies {
     }
 
     private @Nullable Expression bindFilter(StatementContext context) {
-        return storedFilter == null ? null : Expressions.bindContext(storedFilter, context);
+        return storedFilter == null ? null : ConstantFolder.bindContext(storedFilter, context);
     }
 
     private static boolean startsWith(TableDefinition.Index index, List<Integer> prefix) {

@@ -7,9 +7,9 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ExpressionCompiler;
 import java.util.List;
 import java.util.Objects;
 

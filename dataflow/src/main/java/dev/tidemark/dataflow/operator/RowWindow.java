@@ -5,8 +5,8 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.expression.Evaluator;
-import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.plan.Plan;
 import org.jspecify.annotations.Nullable;
 

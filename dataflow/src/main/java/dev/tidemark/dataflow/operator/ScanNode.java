@@ -7,8 +7,8 @@ import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.HashSet;
@@ -57,7 +57,7 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
                 return rows;
             }
             List<Expression> bound = projection.stream()
-                    .map(expression -> Expressions.bindContext(expression, context))
+                    .map(expression -> ConstantFolder.bindContext(expression, context))
                     .toList();
             return new ReadSpec(
                     rows.tableId(), condition, rows.filter(), new ReadSpec.TopRows(order, limit, false, bound));
@@ -73,7 +73,7 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
     }
 
     static Accumulation bindAccumulation(Accumulation unbound, StatementContext context) {
-        return unbound.mapExpressions(expression -> Expressions.bindContext(expression, context));
+        return unbound.mapExpressions(expression -> ConstantFolder.bindContext(expression, context));
     }
 
     @Override

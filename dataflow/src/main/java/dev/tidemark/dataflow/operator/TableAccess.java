@@ -10,6 +10,7 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.optimizer.LookupPaths;
 import dev.tidemark.sql.physical.TableRead;
@@ -68,7 +69,7 @@ final class TableAccess {
 
     KeyCondition evaluateAccessPath(StatementContext context) {
         for (Expression guard : guards) {
-            if (Expressions.bindContext(guard, context) instanceof Expression.Constant value
+            if (ConstantFolder.bindContext(guard, context) instanceof Expression.Constant value
                     && !Boolean.TRUE.equals(value.value())) {
                 return new KeyCondition.Equal(table.primaryKey(), Set.of());
             }
@@ -113,6 +114,6 @@ final class TableAccess {
     /** Keeps the filter for any {@code condition}, as a read must whose rows the replicas rank or project. */
     ReadSpec createFilteredSpec(KeyCondition condition, StatementContext context) {
         return new ReadSpec(
-                table.id(), condition, filter == null ? null : Expressions.bindContext(filter, context), null);
+                table.id(), condition, filter == null ? null : ConstantFolder.bindContext(filter, context), null);
     }
 }

@@ -4,8 +4,8 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ExpressionCompiler;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a {@link ReadSpec} selects a row of its table. It ignores the reduction. Any thread may use it. */

@@ -1,8 +1,8 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.RequestLimits;
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.control.GatewayStatus;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerProtocol;

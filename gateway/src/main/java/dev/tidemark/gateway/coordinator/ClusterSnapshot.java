@@ -1,6 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.sql.catalog.Catalog;
 

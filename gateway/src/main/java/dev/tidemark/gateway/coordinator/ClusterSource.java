@@ -2,7 +2,7 @@ package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.Updates;
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;

@@ -10,6 +10,11 @@ import java.util.concurrent.TimeUnit;
 interface Platform {
     Platform SYSTEM = new Platform() {
         @Override
+        public void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
+            cancellation.await(future);
+        }
+
+        @Override
         public long getNanos() {
             return System.nanoTime();
         }
@@ -37,9 +42,7 @@ interface Platform {
     void sleep(long nanos, Cancellation cancellation);
 
     /** Waits for {@code future}, which another statement completes. */
-    default void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
-        cancellation.await(future);
-    }
+    void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation);
 
     long generateRandom();
 

@@ -2,7 +2,7 @@ package dev.tidemark.gateway.coordinator;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;

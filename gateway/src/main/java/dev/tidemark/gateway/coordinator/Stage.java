@@ -8,7 +8,7 @@ import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.WriteExpansion;
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;

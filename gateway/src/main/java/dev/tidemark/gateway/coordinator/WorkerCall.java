@@ -3,7 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.EncodedChanges;
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.commit.protocol.WorkerProtocol.ReadResponse;

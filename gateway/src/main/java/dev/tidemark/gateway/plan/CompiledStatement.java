@@ -3,7 +3,7 @@ package dev.tidemark.gateway.plan;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Evaluator;
-import dev.tidemark.sql.expression.ExpressionCompiler;
+import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannedStatement;

@@ -25,6 +25,7 @@ import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
@@ -171,7 +172,7 @@ public final class Subscription implements UpdateCursor {
                 .map(entry -> new ReadSpec(
                         entry.getKey(),
                         KeyCondition.ALL,
-                        Expressions.bindContext(new Expression.Or(entry.getValue()), context),
+                        ConstantFolder.bindContext(new Expression.Or(entry.getValue()), context),
                         null))
                 .toList();
     }

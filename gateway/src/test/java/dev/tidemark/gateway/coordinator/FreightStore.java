@@ -2,9 +2,9 @@ package dev.tidemark.gateway.coordinator;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;

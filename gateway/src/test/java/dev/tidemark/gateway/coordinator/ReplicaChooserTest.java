@@ -2,11 +2,12 @@ package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.transport.NodeAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -61,6 +62,11 @@ class ReplicaChooserTest {
 
     private static Platform createPlatform(AtomicLong nowNanos) {
         return new Platform() {
+            @Override
+            public void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
+                cancellation.await(future);
+            }
+
             @Override
             public long getNanos() {
                 return nowNanos.get();

@@ -2,8 +2,8 @@ package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.cluster.ClusterState;
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerProtocol;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.cluster.ClusterState;
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.commit.protocol.SequencerProtocol;

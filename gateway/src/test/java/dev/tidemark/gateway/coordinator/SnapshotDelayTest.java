@@ -2,7 +2,7 @@ package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.sql.catalog.Catalog;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,6 @@
 package dev.tidemark.log.raft;
 
+import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.log.LogStatus;
@@ -44,7 +45,7 @@ class BacklogRecoveryTest {
             cluster.startAll();
             if (losesBothDisks) {
                 RaftLog holderLog = cluster.getReplica(holder).log();
-                LogCluster.waitUntil(
+                waitUntil(
                         "the holder waits for an operator",
                         () -> holderLog.getStatus().waitingFor().equals(others));
                 cluster.listRunningReplicas().forEach(replica -> replica.log().overrideRejoinGate());
@@ -73,10 +74,10 @@ class BacklogRecoveryTest {
             assertThat(leader.log().getStatus().firstIndex()).isGreaterThan(1);
 
             LogCluster.Replica follower = cluster.startReplica(wiped);
-            LogCluster.waitUntil(
+            waitUntil(
                     "the follower asks for entries",
                     () -> follower.log().getStatus().role() == LogStatus.Role.CATCHING_UP);
-            LogCluster.waitUntil("the follower installs a snapshot", () -> {
+            waitUntil("the follower installs a snapshot", () -> {
                 leader.log()
                         .allowTruncation(cluster.commitEntries(1, 10).getLast().lastTimestamp());
                 return follower.stateMachine().getRestoreCount() > 0;
@@ -89,7 +90,7 @@ class BacklogRecoveryTest {
     }
 
     private static void awaitDisk(LogCluster.Replica first, LogCluster.Replica second) {
-        LogCluster.waitUntil(
+        waitUntil(
                 "both disks hold the same entries",
                 () -> first.log().getStatus().lastIndex()
                         == second.log().getStatus().lastIndex());

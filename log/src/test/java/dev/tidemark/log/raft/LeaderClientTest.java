@@ -1,5 +1,6 @@
 package dev.tidemark.log.raft;
 
+import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.log.LeaderClient;
@@ -112,7 +113,7 @@ class LeaderClientTest {
 
     private static void assertReadsNextCommit(LogCluster cluster, LeaderClient client) {
         long expected = cluster.commitEntries(1, 10).getLast().lastTimestamp();
-        LogCluster.waitUntil("a read", () -> {
+        waitUntil("a read", () -> {
             List<Long> timestamps = client.readState(READ, Empty.INSTANCE, TIMEOUT.toMillis())
                     .handle((timestamp, failure) -> failure == null ? List.of(timestamp) : List.<Long>of())
                     .join();

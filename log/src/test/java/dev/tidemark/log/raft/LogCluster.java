@@ -1,10 +1,10 @@
 package dev.tidemark.log.raft;
 
+import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LogEntry;
@@ -28,10 +28,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Log replicas in one process, on an in-memory network and real files. */
@@ -88,16 +86,6 @@ final class LogCluster implements AutoCloseable {
             sections.add(new LogEntry.Section(partition, Bytes.wrap(data)));
         }
         return new LogEntry(previousTimestamp, timestamp, Bytes.wrap(new byte[] {(byte) timestamp}), sections);
-    }
-
-    static void waitUntil(String description, BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS);
-        while (!condition.getAsBoolean()) {
-            assertThat(System.nanoTime() - deadlineNanos)
-                    .as("timeout before %s", description)
-                    .isNegative();
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
-        }
     }
 
     List<NodeAddress> getAddresses() {

@@ -1,5 +1,6 @@
 package dev.tidemark.log.raft;
 
+import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
@@ -66,7 +67,7 @@ class LogFaultTest {
                     injectFault(cluster, random);
                 }
                 int countBefore = acknowledged.size();
-                LogCluster.waitUntil("progress after the faults", () -> acknowledged.size() > countBefore + 10);
+                waitUntil("progress after the faults", () -> acknowledged.size() > countBefore + 10);
                 isWriting = false;
                 writer.get();
                 checkHistory(cluster);
@@ -79,10 +80,10 @@ class LogFaultTest {
 
     private void checkHistory(LogCluster cluster) {
         // An entry that is still in flight could be acknowledged after the history has been copied.
-        LogCluster.waitUntil(
+        waitUntil(
                 "the running replicas have answered every append",
                 () -> cluster.listRunningReplicas().stream().noneMatch(pendingAppends::containsValue));
-        LogCluster.waitUntil(
+        waitUntil(
                 "the cursor and all replicas agree",
                 () -> cluster.listRunningReplicas().stream()
                         .allMatch(replica ->
@@ -98,7 +99,7 @@ class LogFaultTest {
 
     /** Loses a disk only while the other replicas are intact, which is what the log promises to survive. */
     private void injectFault(LogCluster cluster, Random random) throws Exception {
-        LogCluster.waitUntil(
+        waitUntil(
                 "all replicas have caught up",
                 () -> cluster.listRunningReplicas().stream()
                         .map(replica -> replica.log().getStatus().role())

@@ -1,5 +1,6 @@
 package dev.tidemark.log.raft;
 
+import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.log.LogEntry;
@@ -77,7 +78,7 @@ class LogFeedTest {
         try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
             LogCluster.Replica leader = cluster.awaitConvergence();
             AtomicLong limit = new AtomicLong();
-            LogCluster.waitUntil("truncation", () -> {
+            waitUntil("truncation", () -> {
                 limit.set(cluster.commitEntries(2, 2000).getLast().lastTimestamp());
                 cluster.listRunningReplicas().forEach(replica -> replica.log().allowTruncation(limit.get()));
                 return cluster.listRunningReplicas().stream()

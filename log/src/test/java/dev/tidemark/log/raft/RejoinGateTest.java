@@ -1,5 +1,6 @@
 package dev.tidemark.log.raft;
 
+import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,7 +51,7 @@ class RejoinGateTest {
             Thread.sleep(3 * RaftNodeOptions.ELECTION_TIMEOUT_MILLIS);
 
             assertThat(cluster.findLeader()).isEmpty();
-            LogCluster.waitUntil(
+            waitUntil(
                     "the status names the holder",
                     () -> damagedLog.getStatus().waitingFor().equals(List.of(scenario.holder())));
             assertThat(damagedLog.getStatus().role()).isEqualTo(LogStatus.Role.WAITING);
@@ -106,12 +107,12 @@ class RejoinGateTest {
                 cluster.startReplica(address);
             }
             RaftLog wipedLog = cluster.getReplica(wiped.getFirst()).log();
-            LogCluster.waitUntil(
+            waitUntil(
                     "the status names the survivor",
                     () -> wipedLog.getStatus().waitingFor().equals(List.of(survivor)));
 
             RaftLog survivorLog = cluster.startReplica(survivor).log();
-            LogCluster.waitUntil(
+            waitUntil(
                     "the status names the wiped replicas",
                     () -> survivorLog.getStatus().waitingFor().equals(wiped));
             cluster.listRunningReplicas().forEach(replica -> replica.log().overrideRejoinGate());
@@ -131,7 +132,7 @@ class RejoinGateTest {
             cluster.startAll().killAll();
 
             RaftLog log = cluster.startReplica(address).log();
-            LogCluster.waitUntil(
+            waitUntil(
                     "the status names the replica",
                     () -> log.getStatus().waitingFor().contains(address));
             log.overrideRejoinGate();
@@ -203,7 +204,7 @@ class RejoinGateTest {
                 addresses.stream().map(cluster::getReplica).toList();
         for (int count = 1; count <= entryCount; count++) {
             int expectedCount = count;
-            LogCluster.waitUntil("entry " + count, () -> {
+            waitUntil("entry " + count, () -> {
                 replicas.forEach(replica -> appendIfLeading(replica, expectedCount));
                 return replicas.stream()
                         .allMatch(replica ->

@@ -2,10 +2,10 @@ package dev.tidemark.server.admin;
 
 import com.google.common.base.Throwables;
 import dev.tidemark.commit.cluster.ClusterState;
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.control.ClusterReport;
 import dev.tidemark.commit.control.ControlProtocol;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;

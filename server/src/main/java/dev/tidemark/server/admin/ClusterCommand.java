@@ -3,7 +3,7 @@ package dev.tidemark.server.admin;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.log.raft.RaftLog;
 import dev.tidemark.server.local.LocalCluster;
 import dev.tidemark.server.local.LocalNode;

@@ -1,6 +1,6 @@
 package dev.tidemark.server.admin;
 
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.NodeStatus;

@@ -1,9 +1,9 @@
 package dev.tidemark.server.admin;
 
-import dev.tidemark.commit.cluster.Topology;
-import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.control.ClusterReport;
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.server.local.LocalCluster;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.support.OperatorException;

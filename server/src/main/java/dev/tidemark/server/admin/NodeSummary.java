@@ -1,7 +1,7 @@
 package dev.tidemark.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.node.NodeStatus;

@@ -1,6 +1,6 @@
 package dev.tidemark.server.admin;
 
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.local.Layout;
 import dev.tidemark.server.local.LocalCluster;

@@ -1,7 +1,7 @@
 package dev.tidemark.server.config;
 
-import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.control.ControlOptions;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.server.security.SecurityDirectory;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.transport.NettyTransport;

@@ -1,6 +1,6 @@
 package dev.tidemark.server.local;
 
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.server.support.OperatorException;
 import java.util.EnumSet;
 import java.util.List;

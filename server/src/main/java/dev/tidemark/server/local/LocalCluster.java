@@ -1,6 +1,6 @@
 package dev.tidemark.server.local;
 
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;

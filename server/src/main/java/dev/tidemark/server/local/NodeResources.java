@@ -1,7 +1,7 @@
 package dev.tidemark.server.local;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology.Role;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Set;

@@ -1,11 +1,11 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.commit.cluster.Topology;
-import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.control.ControlProtocol;
 import dev.tidemark.commit.control.GatewayStatus;
 import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.transport.NodeAddress;

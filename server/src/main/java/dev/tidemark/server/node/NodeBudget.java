@@ -1,6 +1,6 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology.Role;
 import java.util.Set;
 
 /**

@@ -52,7 +52,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeConfig config = NodeConfig.parse(settings);
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
         HugePages.startCollapsing();
-        Node node = new Node(config);
+        NodeServer node = new NodeServer(config);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
         new CountDownLatch(1).await();
         return 0;
@@ -68,7 +68,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /** Closing only shortens failover and recovery, so a component that does not close in time is abandoned. */
-    private static void stopNode(Node node) {
+    private static void stopNode(NodeServer node) {
         Thread closer = Thread.ofPlatform().daemon().name("close-node").start(node::close);
         Uninterruptibles.joinUninterruptibly(closer, SHUTDOWN_TIMEOUT);
     }

@@ -1,12 +1,12 @@
 package dev.tidemark.server.local;
 
-import static dev.tidemark.commit.cluster.Topology.Role.GATEWAY;
-import static dev.tidemark.commit.cluster.Topology.Role.LOG;
-import static dev.tidemark.commit.cluster.Topology.Role.WORKER;
+import static dev.tidemark.commit.format.Topology.Role.GATEWAY;
+import static dev.tidemark.commit.format.Topology.Role.LOG;
+import static dev.tidemark.commit.format.Topology.Role.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology.Role;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;

@@ -11,6 +11,7 @@ import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Casts;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
@@ -140,7 +141,7 @@ public final class Binder {
             boolean keepsType = !value.type().equals(SqlType.UNKNOWN)
                     && Casts.isAllowed(value.type(), column.type(), CastContext.ASSIGNMENT);
             return Casts.createStoredAssignment(
-                    Expressions.foldConstants(keepsType ? value : converted), column.type());
+                    ConstantFolder.foldConstants(keepsType ? value : converted), column.type());
         } catch (SqlException e) {
             throw e.getState() == SqlState.UNDEFINED_COLUMN
                     ? SqlException.createUnsupported("a column reference in a DEFAULT expression")
@@ -163,7 +164,7 @@ public final class Binder {
             throw SqlException.createUnsupported("a volatile function in a check constraint");
         }
         checkReadsNoNames("a check constraint");
-        return Expressions.foldConstants(predicate);
+        return ConstantFolder.foldConstants(predicate);
     }
 
     /** A stored expression would not follow later changes of the catalog. */

@@ -9,6 +9,7 @@ import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.function.SetFunctions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Decorrelator;
@@ -185,7 +186,7 @@ final class DeferredColumns {
     private static boolean canFail(Relation operator) {
         return operator instanceof Relation.FlatMap
                 || Relations.listOwnExpressions(operator).stream()
-                        .map(Expressions::foldConstants)
+                        .map(ConstantFolder::foldConstants)
                         .anyMatch(LinearPlan::canFail);
     }
 

@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
@@ -146,7 +147,7 @@ final class QueryBinder {
         if (!ColumnSets.readsNoColumn(count)) {
             throw SqlException.createUnsupported("a column reference in " + clauseName);
         }
-        return Expressions.foldConstants(
+        return ConstantFolder.foldConstants(
                 Expressions.seedVolatileCalls(count, context.getVolatileCalls()::allocateCallSite, List.of()));
     }
 }

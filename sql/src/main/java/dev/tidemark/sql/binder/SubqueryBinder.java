@@ -11,6 +11,7 @@ import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Projection;
@@ -134,8 +135,8 @@ final class SubqueryBinder {
 
     private Expression bindHasUnknown(
             List<Expression> left, Projection subquery, Expression comparison, boolean isRightNullable) {
-        Expression isLeftNull =
-                Expressions.foldConstants(Predicates.combineDisjuncts(Relations.mapAll(left, Expression.IsNull::new)));
+        Expression isLeftNull = ConstantFolder.foldConstants(
+                Predicates.combineDisjuncts(Relations.mapAll(left, Expression.IsNull::new)));
         if (comparison instanceof Comparison) {
             // Neither test reads the left operand, so neither adds a correlation.
             Expression hasNull = isRightNullable

@@ -7,6 +7,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.Map;
@@ -54,6 +55,6 @@ final class StoredLiterals {
 
     private Expression resolveExpression(Expression expression) {
         return Expressions.rewrite(
-                expression, node -> Intrinsics.isLiteral(node) ? Expressions.bindContext(node, context) : node);
+                expression, node -> Intrinsics.isLiteral(node) ? ConstantFolder.bindContext(node, context) : node);
     }
 }

@@ -34,6 +34,10 @@ final class ViewEditor {
         Binder binder = new Binder(context);
         BoundQuery query = binder.bindDefinitionQuery(create.query(), create.columnNames());
         Plan plan = binder.planView(query, create.materialized());
+        if (!context.listLockedRows().isEmpty()) {
+            // A reader of the view would not lock them.
+            throw SqlException.createUnsupported("FOR UPDATE or FOR SHARE in the definition of a view");
+        }
         SchemaReferences references = context.getSchemaTracker().getReferences();
         if (context.getSchemaTracker().looksUpNames()) {
             // It would not know the relations that are created, renamed or dropped later.

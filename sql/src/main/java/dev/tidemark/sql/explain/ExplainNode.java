@@ -2,7 +2,7 @@ package dev.tidemark.sql.explain;
 
 import com.google.common.base.Ascii;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.ExpressionPrinter;
+import dev.tidemark.sql.function.ExpressionPrinter;
 import dev.tidemark.sql.logical.Relations;
 import java.util.List;
 import java.util.stream.Collectors;

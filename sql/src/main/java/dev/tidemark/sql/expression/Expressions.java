@@ -205,20 +205,6 @@ public final class Expressions {
         return names;
     }
 
-    /** Replaces everything that depends on {@code context} by constants, and folds as {@link #foldConstants} does. */
-    public static Expression bindContext(Expression expression, StatementContext context) {
-        return rewrite(
-                expression,
-                node -> Intrinsics.readsContext(node)
-                        ? ConstantFolder.evaluateNode(node, context)
-                        : ConstantFolder.foldNode(node));
-    }
-
-    /** Evaluates constant subtrees. One that fails becomes a {@link Expression.Raise}, which fails only if a row reaches it. */
-    public static Expression foldConstants(Expression expression) {
-        return rewrite(expression, ConstantFolder::foldNode);
-    }
-
     /** Returns whether {@code expression} tests that its first argument starts with its second. Such a call never fails. */
     public static boolean isPrefixTest(Expression expression) {
         return expression instanceof Expression.Call call && PREFIX_TESTS.contains(call.function());

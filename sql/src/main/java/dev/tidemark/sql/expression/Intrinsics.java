@@ -10,12 +10,12 @@ import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that the compiler implements itself. Only they read the statement context, so all other functions are pure. */
+/** The calls that are part of the expression language, and not of the function library. Only they read the statement context, so all other functions are pure. */
 public final class Intrinsics {
     /** Stands for every setting in the result of {@link Expressions#collectSettings}. */
     public static final String ALL_SETTINGS = "*";
 
-    static final String RELABEL = "$relabel";
+    public static final String RELABEL = "$relabel";
     private static final String LITERAL = "$literal";
     private static final String START_TIME = "$start_time";
     private static final String SEED = "$seed";
@@ -69,7 +69,7 @@ public final class Intrinsics {
         return new Expression.Call(REPRESENTATION, List.of(operand), SqlType.BYTEA);
     }
 
-    static boolean readsContext(Expression node) {
+    public static boolean readsContext(Expression node) {
         return node instanceof Expression.Parameter
                 || (node instanceof Expression.Call call
                         && switch (call.function()) {
@@ -93,7 +93,7 @@ public final class Intrinsics {
     }
 
     /** Returns null if {@code call} is not an intrinsic. */
-    static @Nullable Evaluator compileCall(Expression.Call call, Evaluator[] arguments) {
+    public static @Nullable Evaluator compileCall(Expression.Call call, Evaluator[] arguments) {
         return switch (call.function()) {
             case RELABEL, LITERAL -> arguments[0];
             case START_TIME ->
@@ -110,8 +110,8 @@ public final class Intrinsics {
             case DeferredErrors.DEFER_FUNCTION -> DeferredErrors.compileDefer(arguments[0]);
             case DeferredErrors.RAISE_FUNCTION -> DeferredErrors.compileRaise(arguments[0]);
             case REPRESENTATION ->
-                (row, context) -> Bytes.wrap(Row.of(ExpressionCompiler.evaluateAll(arguments, row, context))
-                        .getEncoded());
+                (row, context) ->
+                        Bytes.wrap(Row.of(arguments[0].evaluate(row, context)).getEncoded());
             case ROW_ID ->
                 (row, context) -> {
                     ByteBuffer key = ByteBuffer.allocate(arguments.length * Long.BYTES);

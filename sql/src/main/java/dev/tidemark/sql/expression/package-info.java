@@ -1,4 +1,4 @@
-/** Typed scalar expressions and their evaluation. Evaluation is repeatable: it depends on the row and the statement context alone. */
+/** Typed scalar expressions, and the context in which they are evaluated. Evaluation is repeatable: it depends on the row and the statement context alone. */
 @NullMarked
 package dev.tidemark.sql.expression;
 

@@ -111,7 +111,7 @@ public final class Casts {
         }
         Expression call = createCall(operand, target, context);
         return operand instanceof Expression.Constant
-                        && Expressions.foldConstants(call) instanceof Expression.Constant folded
+                        && ConstantFolder.foldConstants(call) instanceof Expression.Constant folded
                 ? folded
                 : call;
     }

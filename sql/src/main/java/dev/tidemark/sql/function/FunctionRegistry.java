@@ -2,7 +2,6 @@ package dev.tidemark.sql.function;
 
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.ExpressionCompiler;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

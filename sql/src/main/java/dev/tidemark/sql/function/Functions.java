@@ -9,7 +9,6 @@ import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.ExpressionCompiler;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.OverloadResolver.Candidate;

@@ -58,7 +58,7 @@ public final class ObjectIdentifiers {
                 .map(entry -> Row.of(entry.getKey(), entry.getValue()))
                 .toArray());
         SqlType type = SqlType.of(kind);
-        return Expressions.foldConstants(new Expression.Call(
+        return ConstantFolder.foldConstants(new Expression.Call(
                 LOOK_UP,
                 List.of(
                         key,

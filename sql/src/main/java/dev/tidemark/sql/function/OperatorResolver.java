@@ -171,7 +171,7 @@ public final class OperatorResolver {
                 ComparisonOperator.EQUAL,
                 coerceForComparison(left, type),
                 values.stream().allMatch(Expression.Constant.class::isInstance)
-                        ? Expressions.foldConstants(array)
+                        ? ConstantFolder.foldConstants(array)
                         : array);
     }
 

@@ -44,7 +44,15 @@ final class RegexSyntax {
     private record Group(String opening, List<List<Piece>> branches) implements Atom {}
 
     /** {@code quantifier} is empty if there is none, and lacks the mark of laziness. */
-    private record Piece(Atom atom, String quantifier, Preference preference, long expandedLength) {}
+    private record Piece(Atom atom, String quantifier, Preference preference, long expandedLength) {
+        boolean canRepeat() {
+            return !quantifier.matches("\\??|\\{(\\d+,)?0*[01]\\}");
+        }
+
+        boolean isOptional() {
+            return quantifier.matches("[*?]|\\{0+[,}].*");
+        }
+    }
 
     RegexSyntax(String pattern, RegexClasses classes) {
         this.pattern = pattern;
@@ -58,6 +66,23 @@ final class RegexSyntax {
     /** Returns the preference of the whole pattern, which is that of its first part that has one. */
     Preference getPreference() {
         return getPreference(root);
+    }
+
+    /** Returns whether one round of a repetition can skip a capturing group in it. RE2 then keeps the text of an earlier round, and PostgreSQL does not. */
+    boolean hasSkippableRepeatedGroup() {
+        return hasSkippableRepeatedGroup(root, false, false);
+    }
+
+    private static boolean hasSkippableRepeatedGroup(Group group, boolean isRepeated, boolean isSkippable) {
+        boolean mayBeAbsent = isSkippable || (isRepeated && group.branches().size() > 1);
+        return (isSkippable && group.opening().equals("("))
+                || group.branches().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(piece -> piece.atom() instanceof Group inner
+                                && hasSkippableRepeatedGroup(
+                                        inner,
+                                        isRepeated || piece.canRepeat(),
+                                        mayBeAbsent || (isRepeated && piece.isOptional())));
     }
 
     boolean hasWordBoundary() {

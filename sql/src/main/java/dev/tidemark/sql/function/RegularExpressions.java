@@ -25,7 +25,8 @@ final class RegularExpressions {
     private record Key(String pattern, String flags) {}
 
     /** {@code variant} matches the same texts with other priorities, and is null if these cannot change a group. */
-    private record Compiled(Pattern pattern, @Nullable Pattern variant, boolean hasWordBoundary) {}
+    private record Compiled(
+            Pattern pattern, @Nullable Pattern variant, boolean hasWordBoundary, boolean hasSkippableRepeatedGroup) {}
 
     private RegularExpressions() {}
 
@@ -43,7 +44,15 @@ final class RegularExpressions {
 
     /** Refuses the current match of {@code matcher} if RE2's priorities and PostgreSQL's could divide it differently among its groups. */
     static void checkGroups(Matcher matcher, String pattern, String flags) {
-        if (!(getCompiled(pattern, flags).variant() instanceof Pattern variant)) {
+        Compiled compiled = getCompiled(pattern, flags);
+        if (compiled.hasSkippableRepeatedGroup()) {
+            throw SqlException.createUnsupported(
+                            "capturing an optional group inside a repetition of a regular expression")
+                    .getError()
+                    .withHint("Write that group as (?:...).")
+                    .toException();
+        }
+        if (!(compiled.variant() instanceof Pattern variant)) {
             return;
         }
         Matcher other = variant.matcher(matcher.group());
@@ -102,7 +111,8 @@ final class RegularExpressions {
                     compiled.groupCount() == 0 || variant.equals(translation)
                             ? null
                             : Pattern.compile(variant, options),
-                    syntax.hasWordBoundary());
+                    syntax.hasWordBoundary(),
+                    syntax.hasSkippableRepeatedGroup());
         } catch (PatternSyntaxException e) {
             throw RegexSyntax.createInvalid(e.getDescription());
         }

@@ -22,7 +22,7 @@ public final class TextPrefixes {
         if (!(predicate instanceof Expression.Call call && call.function().equals(LIKE))) {
             return Expressions.isPrefixTest(predicate) ? (Expression.Call) predicate : null;
         }
-        Expression prefix = Expressions.foldConstants(
+        Expression prefix = ConstantFolder.foldConstants(
                 new Expression.Call(LIKE_PREFIX, List.of(call.arguments().getLast()), SqlType.TEXT));
         return prefix instanceof Expression.Constant(String text, SqlType _) && text.isEmpty()
                 ? null

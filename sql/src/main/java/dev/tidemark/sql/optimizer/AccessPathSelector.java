@@ -3,6 +3,7 @@ package dev.tidemark.sql.optimizer;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Relation;
@@ -279,7 +280,7 @@ final class AccessPathSelector {
     static Expression createCandidates(Restriction equality) {
         return equality instanceof Restriction.InArray inArray
                 ? inArray.array()
-                : Expressions.foldConstants(new Expression.Tuple(
+                : ConstantFolder.foldConstants(new Expression.Tuple(
                         ((Restriction.OneOf) equality).values(),
                         equality.column().type().toArrayType()));
     }

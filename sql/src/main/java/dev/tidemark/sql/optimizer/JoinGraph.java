@@ -1,7 +1,7 @@
 package dev.tidemark.sql.optimizer;
 
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Predicates;
@@ -131,8 +131,8 @@ final class JoinGraph {
 
     private List<Expression> normalizeAll(List<Expression> conjuncts) {
         List<Expression> normalized = new ArrayList<>();
-        conjuncts.forEach(conjunct ->
-                normalized.addAll(Predicates.normalize(Expressions.foldConstants(context.checkExpression(conjunct)))));
+        conjuncts.forEach(conjunct -> normalized.addAll(
+                Predicates.normalize(ConstantFolder.foldConstants(context.checkExpression(conjunct)))));
         return normalized;
     }
 }

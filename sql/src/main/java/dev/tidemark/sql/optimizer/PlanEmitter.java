@@ -8,6 +8,7 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.PlanningContext;
@@ -115,7 +116,7 @@ final class PlanEmitter {
                 new Plan.Values(
                         values.rows().stream()
                                 .map(row ->
-                                        Relations.mapAll(selectElements(row, positions), Expressions::foldConstants))
+                                        Relations.mapAll(selectElements(row, positions), ConstantFolder::foldConstants))
                                 .toList(),
                         getTypes(columns)),
                 columns);
@@ -293,7 +294,7 @@ final class PlanEmitter {
                 node -> node instanceof Column column
                         ? Verify.verifyNotNull(input.bindings().get(column.index()), "column %s is not defined", column)
                         : node);
-        return Expressions.foldConstants(context.checkExpression(resolved));
+        return ConstantFolder.foldConstants(context.checkExpression(resolved));
     }
 
     private List<Expression> resolveAll(Emitted input, List<? extends Expression> expressions) {

@@ -9,7 +9,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.ExpressionPrinter;
+import dev.tidemark.sql.function.ExpressionPrinter;
 import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TypeNames;

@@ -13,6 +13,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.CastContext;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateLayout;
@@ -57,7 +58,7 @@ final class FragmentPlanner {
         return Plans.mapNode(
                 plan,
                 input -> bindSettings(input, context),
-                expression -> Expressions.bindContext(expression, context));
+                expression -> ConstantFolder.bindContext(expression, context));
     }
 
     /** Stores the rows of {@code plan}, unless computing them from its stored inputs costs no more than reading them would. */
@@ -157,7 +158,7 @@ final class FragmentPlanner {
             columns.add(Intrinsics.createRepresentation(key));
         } else if (key.type().kind() != TypeKind.RECORD && Values.canDiffer(key.type())) {
             Expression text = Functions.BUILT_IN.castExpression(key, SqlType.TEXT, CastContext.EXPLICIT);
-            columns.add(Expressions.bindContext(text, StatementContext.EMPTY));
+            columns.add(ConstantFolder.bindContext(text, StatementContext.EMPTY));
         }
     }
 }

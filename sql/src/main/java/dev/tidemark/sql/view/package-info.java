@@ -1,4 +1,4 @@
-/** Splits aggregates and materialized views into additive parts, which are stored, and the plans that finish them. */
+/** Splits materialized views into additive parts, which are stored, and the plans that finish them. */
 @NullMarked
 package dev.tidemark.sql.view;
 

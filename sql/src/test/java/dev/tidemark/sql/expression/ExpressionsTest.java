@@ -7,6 +7,8 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.function.CastContext;
+import dev.tidemark.sql.function.ConstantFolder;
+import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.function.Functions;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +32,7 @@ class ExpressionsTest {
     @Test
     void failedConstantRaisesOnlyForRowsThatReachIt() {
         Expression quotient = FUNCTIONS.resolveOperator("/", createInteger(1L), PARAMETER);
-        Expression bound = Expressions.bindContext(
+        Expression bound = ConstantFolder.bindContext(
                 new Expression.Case(List.of(new Expression.IsNull(COLUMN)), List.of(quotient), COLUMN), CONTEXT);
         assertThat(Expressions.needsContext(bound)).isFalse();
         assertThat(evaluate(bound, 5L)).isEqualTo(5L);
@@ -44,7 +46,7 @@ class ExpressionsTest {
                 SqlType.TIMESTAMPTZ,
                 CastContext.IMPLICIT);
         assertThat(Expressions.collectSettings(literal)).containsExactly("timezone");
-        assertThat(Expressions.bindContext(literal, CONTEXT))
+        assertThat(ConstantFolder.bindContext(literal, CONTEXT))
                 .isEqualTo(new Expression.Constant(0L, SqlType.TIMESTAMPTZ));
     }
 
@@ -54,7 +56,7 @@ class ExpressionsTest {
         Expression first = Expressions.seedVolatileCalls(call, () -> 1, List.of(COLUMN));
         Expression second = Expressions.seedVolatileCalls(call, () -> 2, List.of(COLUMN));
         assertThat(Expressions.isVolatile(call)).isTrue();
-        assertThat(evaluate(Expressions.bindContext(first, CONTEXT), 1L)).isEqualTo(evaluate(first, 1L));
+        assertThat(evaluate(ConstantFolder.bindContext(first, CONTEXT), 1L)).isEqualTo(evaluate(first, 1L));
         assertThat(Arrays.asList(
                         evaluate(first, 1L),
                         evaluate(first, 2L),
@@ -97,7 +99,8 @@ class ExpressionsTest {
                 .toList());
         Object expected = evaluate(disjunction, value);
         assertThat(evaluate(FUNCTIONS.resolveInList(COLUMN, elements), value)).isEqualTo(expected);
-        assertThat(Expressions.foldConstants(Expressions.substituteColumns(disjunction, List.of(createInteger(value)))))
+        assertThat(ConstantFolder.foldConstants(
+                        Expressions.substituteColumns(disjunction, List.of(createInteger(value)))))
                 .isEqualTo(new Expression.Constant(expected, SqlType.BOOLEAN));
     }
 

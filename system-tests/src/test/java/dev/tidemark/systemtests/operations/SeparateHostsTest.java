@@ -5,7 +5,7 @@ import static dev.tidemark.systemtests.fixture.Queries.executeUpdate;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.server.local.SettingOverride;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.transport.NodeAddress;

@@ -4,7 +4,7 @@ import static dev.tidemark.systemtests.fixture.Queries.countRows;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.commit.cluster.Topology.Role;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -149,3 +149,4 @@ SELECT set_config('TimeZone', 'Pacific/Guam', true); SELECT timestamptz '2020-01
 SELECT extract(epoch FROM timestamptz '1990-07-01 MSK'), extract(epoch FROM timestamptz '2012-07-01 MSK'), extract(epoch FROM timestamptz '2020-07-01 MSK')
 SELECT set_config('TimeZone', 'Asia/Dubai', true); SELECT to_char(timestamptz '2024-06-01', 'TZ')
 SELECT unnest(ARRAY[k]), (ARRAY[k])[1], lag(k) OVER (ORDER BY k), CASE WHEN k > 'a' THEN k END, array_append(ARRAY[k], 'toolong') IS NULL FROM (VALUES ('a'::char(3)), ('b'::char(3))) v (k)
+SELECT 'ab' ~ '(?:(a)|b)+', regexp_match('ab', '(a|b)+'), regexp_match('b', '((a)?b)?'), regexp_match('abab', '((a)b)*'), regexp_replace('abb', '((a)?b)+', 'x')

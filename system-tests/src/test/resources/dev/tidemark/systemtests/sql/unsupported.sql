@@ -208,3 +208,6 @@ ALTER TABLE read_whole ADD COLUMN b int
 ALTER TABLE read_whole DROP COLUMN a CASCADE
 ALTER TABLE read_whole RENAME a TO b
 ALTER TABLE read_whole RENAME TO renamed
+SELECT regexp_match('ab', '(?:(a)|b)+')
+SELECT regexp_replace('abb', '((a)?b){2}', '[\2]')
+CREATE VIEW locking AS SELECT * FROM t FOR UPDATE

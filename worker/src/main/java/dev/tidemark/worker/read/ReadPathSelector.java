@@ -1,6 +1,6 @@
 package dev.tidemark.worker.read;
 
-import dev.tidemark.commit.cluster.Topology;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Limits;
 import dev.tidemark.dataflow.source.KeyCondition;

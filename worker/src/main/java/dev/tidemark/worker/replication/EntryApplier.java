@@ -1,8 +1,8 @@
 package dev.tidemark.worker.replication;
 
-import dev.tidemark.commit.cluster.Topology;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.worker.partition.PartitionReplica;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.read;
 
+import static dev.tidemark.core.Conditions.waitUntil;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,7 +17,6 @@ import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.worker.Polling;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.store.Horizon;
@@ -52,7 +52,7 @@ class ReferencedChunkTest {
         log.addChanges(ITEMS_ID, TestSchema.createInsertions(0, ROW_COUNT));
         log.appendEntry();
         log.applyTo(replica.getReplica());
-        Polling.waitUntil(() -> replica.getReplica().getKeyspaces().stream().noneMatch(Keyspace::isBuilding));
+        waitUntil(() -> replica.getReplica().getKeyspaces().stream().noneMatch(Keyspace::isBuilding));
         replica.getReplica().writeCheckpoint();
     }
 

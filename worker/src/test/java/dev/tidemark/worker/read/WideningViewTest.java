@@ -1,6 +1,6 @@
 package dev.tidemark.worker.read;
 
-import static dev.tidemark.worker.Polling.waitUntil;
+import static dev.tidemark.core.Conditions.waitUntil;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

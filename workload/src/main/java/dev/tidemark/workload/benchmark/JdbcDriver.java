@@ -1,9 +1,9 @@
 package dev.tidemark.workload.benchmark;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.load.ArrivalSchedule;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.LatencySummary;
@@ -46,9 +46,9 @@ record JdbcDriver(Database database, Trial trial, Violations violations) {
     }
 
     private void sendRequest(RetryingClient client, Sql request, long lastParameter) throws SQLException {
-        List<StatementResult> results =
+        List<ClientResult> results =
                 client.sendWithoutRequestId(request, trial.benchmark() != Microbenchmark.SPLIT_PIPELINE);
-        for (StatementResult result : results) {
+        for (ClientResult result : results) {
             violations.checkEquals(
                     "row_count", trial.benchmark(), trial.benchmark().rowsPerStatement, result.rowCount());
             for (List<?> row : result.rows()) {

@@ -18,7 +18,7 @@ public final class Database {
     /** Connects once to determine the dialect. */
     public Database(ClusterUrl url) throws SQLException {
         this.url = url;
-        try (Session session = openSession(Duration.ofSeconds(10), List.of())) {
+        try (ClientSession session = openSession(Duration.ofSeconds(10), List.of())) {
             session.connectToAnyHost();
             dialect = session.getParameterStatus("tidemark.session_id") == null ? Dialect.POSTGRESQL : Dialect.TIDEMARK;
         }
@@ -37,8 +37,8 @@ public final class Database {
     }
 
     /** Creates a session that connects on first use, and runs {@code setupStatements} on each new connection. */
-    public Session openSession(Duration socketTimeout, List<String> setupStatements) {
-        return new Session(url, nextHostIndex.getAndIncrement(), socketTimeout, setupStatements, counters);
+    public ClientSession openSession(Duration socketTimeout, List<String> setupStatements) {
+        return new ClientSession(url, nextHostIndex.getAndIncrement(), socketTimeout, setupStatements, counters);
     }
 
     /** Creates a retrying client. In atomic mode each pipeline is one transaction, as it always is on PostgreSQL. */

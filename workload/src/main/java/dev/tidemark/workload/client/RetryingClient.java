@@ -15,21 +15,21 @@ import java.util.List;
 public final class RetryingClient implements AutoCloseable {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(120);
 
-    private final Session session;
+    private final ClientSession session;
     private final Dialect dialect;
     private final ClientCounters counters;
     private final RequestIds requestIds = new RequestIds();
 
     /** A call that can be repeated without changing its effect. */
     public interface IdempotentCall<T> {
-        T call(Session session) throws SQLException;
+        T call(ClientSession session) throws SQLException;
     }
 
     private interface WriteAttempt {
-        List<StatementResult> send(String requestId, int firstTransactionIndex) throws SQLException;
+        List<ClientResult> send(String requestId, int firstTransactionIndex) throws SQLException;
     }
 
-    public RetryingClient(Session session, Dialect dialect, ClientCounters counters) {
+    public RetryingClient(ClientSession session, Dialect dialect, ClientCounters counters) {
         this.session = session;
         this.dialect = dialect;
         this.counters = counters;
@@ -54,12 +54,12 @@ public final class RetryingClient implements AutoCloseable {
     }
 
     /** Runs a query or another idempotent statement. */
-    public StatementResult read(Sql query) throws SQLException {
+    public ClientResult read(Sql query) throws SQLException {
         return callWithRetries(current -> current.execute(query).getLast());
     }
 
     /** Sends the same text to either server. It retries only a single transaction that is known to have failed. */
-    public List<StatementResult> sendWithoutRequestId(Sql request, boolean isOneTransaction) throws SQLException {
+    public List<ClientResult> sendWithoutRequestId(Sql request, boolean isOneTransaction) throws SQLException {
         return callWithRetries(current -> {
             try {
                 return current.execute(request);
@@ -77,7 +77,7 @@ public final class RetryingClient implements AutoCloseable {
     }
 
     /** Streams the rows of a query to an idempotent consumer; a retry starts again at the first row. */
-    public void streamRows(Sql query, Session.RowConsumer consumer) throws SQLException {
+    public void streamRows(Sql query, ClientSession.RowConsumer consumer) throws SQLException {
         callWithRetries(current -> current.streamRows(query, consumer));
     }
 
@@ -96,7 +96,7 @@ public final class RetryingClient implements AutoCloseable {
     }
 
     /** Commits one transaction and returns the result of its last statement. */
-    public StatementResult write(Sql transaction) throws SQLException {
+    public ClientResult write(Sql transaction) throws SQLException {
         return writeTransactions(List.of(transaction), List.of(false)).getLastResult();
     }
 
@@ -117,7 +117,7 @@ public final class RetryingClient implements AutoCloseable {
                     statements.add(Sql.of("COMMIT"));
                 }
             }
-            List<StatementResult> results = session.execute(Sql.joinStatements(statements));
+            List<ClientResult> results = session.execute(Sql.joinStatements(statements));
             return dialect == Dialect.TIDEMARK ? results.subList(1, results.size()) : results;
         });
     }
@@ -128,7 +128,7 @@ public final class RetryingClient implements AutoCloseable {
                     if (dialect == Dialect.TIDEMARK) {
                         session.execute(RequestIds.createSetStatementForCopy(requestId));
                     }
-                    return List.of(StatementResult.ofRowCount(session.copyIn(table, data)));
+                    return List.of(ClientResult.ofRowCount(session.copyIn(table, data)));
                 })
                 .getLastResult()
                 .rowCount();
@@ -136,9 +136,9 @@ public final class RetryingClient implements AutoCloseable {
 
     private WriteResult runWrite(int transactionCount, WriteAttempt attempt) throws SQLException {
         Backoff backoff = new Backoff(RETRY_TIMEOUT);
-        List<StatementResult> results = new ArrayList<>();
+        List<ClientResult> results = new ArrayList<>();
         while (true) {
-            callWithRetries(Session::connectToAnyHost);
+            callWithRetries(ClientSession::connectToAnyHost);
             String requestId = requestIds.createId();
             try {
                 results.addAll(attempt.send(requestId, results.size()));
@@ -152,7 +152,7 @@ public final class RetryingClient implements AutoCloseable {
                 (unknown ? counters.unknownOutcomes : counters.refusals).increment();
                 int pendingCount = transactionCount - results.size();
                 if (unknown || pendingCount > 1) {
-                    List<StatementResult> committed = lookUpCommittedPrefix(requestId, e);
+                    List<ClientResult> committed = lookUpCommittedPrefix(requestId, e);
                     counters.unknownCommitted.add(unknown && !committed.isEmpty() ? 1 : 0);
                     results.addAll(committed);
                 }
@@ -167,7 +167,7 @@ public final class RetryingClient implements AutoCloseable {
     }
 
     /** Returns the row counts of the committed transactions of a request. The look-up fences the others. */
-    private List<StatementResult> lookUpCommittedPrefix(String requestId, SQLException cause) throws SQLException {
+    private List<ClientResult> lookUpCommittedPrefix(String requestId, SQLException cause) throws SQLException {
         if (dialect == Dialect.POSTGRESQL) {
             throw new SQLException(
                     "PostgreSQL has no outcome look-up to resolve " + ErrorClass.describeError(cause), "XX000", cause);
@@ -182,7 +182,7 @@ public final class RetryingClient implements AutoCloseable {
         return Splitter.on(' ')
                 .omitEmptyStrings()
                 .splitToStream(String.valueOf(outcome.getLast()))
-                .map(rowCount -> StatementResult.ofRowCount(Long.parseLong(rowCount)))
+                .map(rowCount -> ClientResult.ofRowCount(Long.parseLong(rowCount)))
                 .toList();
     }
 

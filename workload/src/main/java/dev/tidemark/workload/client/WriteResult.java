@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record WriteResult(
         int committedCount,
-        List<StatementResult> results,
+        List<ClientResult> results,
         @Nullable SQLException error) {
     /** Returns the last statement result, or throws the error. */
-    public StatementResult getLastResult() throws SQLException {
+    public ClientResult getLastResult() throws SQLException {
         if (error != null) {
             throw error;
         }

@@ -1,7 +1,7 @@
 package dev.tidemark.workload.cluster;
 
 import com.google.common.collect.Lists;
-import dev.tidemark.workload.load.Json;
+import dev.tidemark.workload.load.SnakeCaseJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +16,7 @@ public final class TidemarkCluster implements AutoCloseable {
     private final Map<String, String> environment;
     private final ExitHook exitHook = new ExitHook(() -> runClusterCommand("stop"));
 
-    private record Status(List<NodeStatus> nodes) {}
+    private record Status(List<ReportedNode> nodes) {}
 
     /** Starts nothing yet. Every command, and so every node, gets the variables in {@code environment}. */
     public TidemarkCluster(ClusterOptions options, Map<String, String> environment) {
@@ -47,8 +47,8 @@ public final class TidemarkCluster implements AutoCloseable {
     }
 
     /** Returns the current members. */
-    public List<NodeStatus> readNodes() throws IOException {
-        return Json.MAPPER.readValue(runClusterCommand("status", "--json"), Status.class).nodes().stream()
+    public List<ReportedNode> readNodes() throws IOException {
+        return SnakeCaseJson.MAPPER.readValue(runClusterCommand("status", "--json"), Status.class).nodes().stream()
                 .filter(node -> !node.hasState("removed"))
                 .toList();
     }

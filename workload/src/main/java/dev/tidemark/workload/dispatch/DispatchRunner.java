@@ -1,10 +1,10 @@
 package dev.tidemark.workload.dispatch;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.Dialect;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.load.ArrivalSchedule;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.LatencySummary;
@@ -143,8 +143,7 @@ public record DispatchRunner(Database database, DispatchOptions options, TimingO
 
         private void sendStatement(RetryingClient client, Shape shape, DispatchKeys keys) throws SQLException {
             Sql statement = shape.createStatement(keys);
-            StatementResult result =
-                    client.sendWithoutRequestId(statement, true).getLast();
+            ClientResult result = client.sendWithoutRequestId(statement, true).getLast();
             if (!shape.isQuery()) {
                 changeCount.add(result.rowCount());
             } else if (result.rowCount() != 1

@@ -3,7 +3,7 @@ package dev.tidemark.workload.fault;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.client.Backoff;
-import dev.tidemark.workload.cluster.NodeStatus;
+import dev.tidemark.workload.cluster.ReportedNode;
 import dev.tidemark.workload.load.Violations;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,7 +38,7 @@ public final class FaultRunner {
     private @Nullable String corruptedNodeId;
 
     /** The latest status of the cluster. */
-    private List<NodeStatus> nodes = List.of();
+    private List<ReportedNode> nodes = List.of();
 
     /** Each of the {@link FaultKind#LONG_KINDS} lasts for {@code longFaultDuration}. */
     public FaultRunner(
@@ -68,7 +68,7 @@ public final class FaultRunner {
     }
 
     private FaultResult runFault(FaultKind kind) throws IOException {
-        List<NodeStatus> targets = selectTargets(kind);
+        List<ReportedNode> targets = selectTargets(kind);
         List<String> targetIds = getIds(targets);
         boolean hitsLeader = kind != FaultKind.KILL_ALL
                 && kind != FaultKind.MEMBERSHIP
@@ -88,14 +88,14 @@ public final class FaultRunner {
     private FaultResult runOverlap() throws IOException {
         List<List<FaultKind>> groups = new ArrayList<>(FaultyCluster.getOverlapGroups(cluster.getKinds()));
         Collections.shuffle(groups, random);
-        List<NodeStatus> targets = shuffleNodes().subList(0, Math.min(groups.size(), MAX_OVERLAP_COUNT));
+        List<ReportedNode> targets = shuffleNodes().subList(0, Math.min(groups.size(), MAX_OVERLAP_COUNT));
         List<String> stoppedIds = new ArrayList<>();
         FaultyCluster.Repair previousRepair = () -> {};
         stalls.takeWindowStallMillis();
         for (int index = 0; index < targets.size(); index++) {
             FaultKind kind =
                     groups.get(index).get(random.nextInt(groups.get(index).size()));
-            NodeStatus target = targets.get(index);
+            ReportedNode target = targets.get(index);
             FaultyCluster.Repair repair = injectFault(
                     kind,
                     kind == FaultKind.PARTIAL_PARTITION
@@ -117,7 +117,7 @@ public final class FaultRunner {
         return finishFault(FaultKind.OVERLAP.getLabel(), getIds(targets), previousRepair, stoppedIds);
     }
 
-    private FaultyCluster.Repair injectFault(FaultKind kind, List<NodeStatus> targets) throws IOException {
+    private FaultyCluster.Repair injectFault(FaultKind kind, List<ReportedNode> targets) throws IOException {
         System.err.println(Instant.now() + " injecting " + kind.getLabel() + " into nodes " + getIds(targets));
         return cluster.injectFault(kind, targets, nodes, random);
     }
@@ -142,13 +142,13 @@ public final class FaultRunner {
         return Duration.ofMillis(random.nextInt(MIN_FAULT_MILLIS, MAX_FAULT_MILLIS));
     }
 
-    private static List<String> getIds(List<NodeStatus> nodes) {
-        return nodes.stream().map(NodeStatus::id).toList();
+    private static List<String> getIds(List<ReportedNode> nodes) {
+        return nodes.stream().map(ReportedNode::id).toList();
     }
 
     /** Half of the orders start with the log leader. */
-    private List<NodeStatus> shuffleNodes() {
-        List<NodeStatus> candidates = new ArrayList<>(nodes);
+    private List<ReportedNode> shuffleNodes() {
+        List<ReportedNode> candidates = new ArrayList<>(nodes);
         Collections.shuffle(candidates, random);
         if (random.nextBoolean()) {
             candidates.sort(Comparator.comparing(node -> !node.logLeader()));
@@ -156,8 +156,8 @@ public final class FaultRunner {
         return candidates;
     }
 
-    private List<NodeStatus> selectTargets(FaultKind kind) {
-        List<NodeStatus> candidates = shuffleNodes();
+    private List<ReportedNode> selectTargets(FaultKind kind) {
+        List<ReportedNode> candidates = shuffleNodes();
         return switch (kind) {
             case KILL_ALL -> candidates;
             case PARTIAL_PARTITION -> candidates.subList(0, 2);
@@ -215,7 +215,7 @@ public final class FaultRunner {
     private boolean restartNodes(List<String> faultedIds) throws IOException {
         List<String> stoppedIds = nodes.stream()
                 .filter(node -> node.hasState("stopped"))
-                .map(NodeStatus::id)
+                .map(ReportedNode::id)
                 .toList();
         List<String> crashedIds = new ArrayList<>();
         for (String id : stoppedIds) {

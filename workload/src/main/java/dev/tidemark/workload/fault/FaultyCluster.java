@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.cluster.ClusterOptions;
-import dev.tidemark.workload.cluster.NodeStatus;
+import dev.tidemark.workload.cluster.ReportedNode;
 import dev.tidemark.workload.cluster.Subprocess;
 import dev.tidemark.workload.cluster.TidemarkCluster;
 import dev.tidemark.workload.fault.ProxyNetwork.Link;
@@ -103,7 +103,7 @@ public final class FaultyCluster implements AutoCloseable {
         return kinds;
     }
 
-    List<NodeStatus> readNodes() throws IOException {
+    List<ReportedNode> readNodes() throws IOException {
         return cluster.readNodes();
     }
 
@@ -116,8 +116,8 @@ public final class FaultyCluster implements AutoCloseable {
     }
 
     /** Makes each running node write the stacks of its platform threads to its log. */
-    void dumpThreads(List<NodeStatus> nodes) throws IOException {
-        for (NodeStatus node : nodes) {
+    void dumpThreads(List<ReportedNode> nodes) throws IOException {
+        for (ReportedNode node : nodes) {
             if (node.pid() != null) {
                 Subprocess.runCommand("kill", "-QUIT", String.valueOf(node.pid()));
             }
@@ -133,9 +133,9 @@ public final class FaultyCluster implements AutoCloseable {
     }
 
     /** Injects a fault into {@code targets}, which are among {@code nodes}. */
-    Repair injectFault(FaultKind kind, List<NodeStatus> targets, List<NodeStatus> nodes, RandomGenerator random)
+    Repair injectFault(FaultKind kind, List<ReportedNode> targets, List<ReportedNode> nodes, RandomGenerator random)
             throws IOException {
-        NodeStatus node = targets.getFirst();
+        ReportedNode node = targets.getFirst();
         Path dataDirectory = Path.of(node.dataDir()).toRealPath();
         checkState(
                 dataDirectory.startsWith(options.dataDirectory),
@@ -198,8 +198,8 @@ public final class FaultyCluster implements AutoCloseable {
     }
 
     private static List<Link> selectLinks(
-            FaultKind kind, List<NodeStatus> targets, List<NodeStatus> nodes, RandomGenerator random) {
-        List<NodeStatus> peers = kind == FaultKind.PARTIAL_PARTITION ? List.of(targets.getLast()) : nodes;
+            FaultKind kind, List<ReportedNode> targets, List<ReportedNode> nodes, RandomGenerator random) {
+        List<ReportedNode> peers = kind == FaultKind.PARTIAL_PARTITION ? List.of(targets.getLast()) : nodes;
         List<Link> outbound = peers.stream()
                 .map(peer -> new Link(targets.getFirst().id(), peer.id()))
                 .toList();
@@ -211,9 +211,9 @@ public final class FaultyCluster implements AutoCloseable {
     }
 
     /** Sends SIGKILL to the nodes, waits until they have exited, and returns {@code repair}. */
-    private static Repair killNodes(List<NodeStatus> nodes, Repair repair) {
+    private static Repair killNodes(List<ReportedNode> nodes, Repair repair) {
         List<ProcessHandle> processes = nodes.stream()
-                .map(NodeStatus::pid)
+                .map(ReportedNode::pid)
                 .filter(Objects::nonNull)
                 .flatMap(pid -> ProcessHandle.of(pid).stream())
                 .toList();

@@ -1,8 +1,8 @@
 package dev.tidemark.workload.freight;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -49,7 +49,7 @@ final class Corrections implements RequestSource {
 
     private void setDock(RetryingClient client, int id) throws SQLException {
         int lowerBound = state.versions().getLowerBound(id);
-        StatementResult result =
+        ClientResult result =
                 state.incrementVersions(client, Sql.of(SET_DOCK_RETURNING, Dataset.drawDock(random), (long) id), id);
         // An outcome resolved by look-up has a row count but no RETURNING row.
         if (!result.rows().isEmpty()) {

@@ -2,10 +2,10 @@ package dev.tidemark.workload.freight;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Dialect;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.load.CountView;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ final class FreightSchema {
         checkState(
                 containsTable(client, "freight_dataset"),
                 "table freight_dataset does not exist; run `workload init freight` first");
-        StatementResult result = client.read(
+        ClientResult result = client.read(
                 Sql.of("SELECT shipment_count, event_count, hold_count, seed, has_views FROM freight_dataset"));
         checkState(result.rowCount() == 1, "the load did not complete; run `workload init freight` again");
         return new Dataset(

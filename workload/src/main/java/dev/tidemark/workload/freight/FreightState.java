@@ -1,8 +1,8 @@
 package dev.tidemark.workload.freight;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.load.CountView;
 import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
@@ -32,11 +32,11 @@ record FreightState(
     }
 
     /** Commits a statement that must increment the version of exactly {@code shipmentIds}. */
-    StatementResult incrementVersions(RetryingClient client, Sql statement, int... shipmentIds) throws SQLException {
+    ClientResult incrementVersions(RetryingClient client, Sql statement, int... shipmentIds) throws SQLException {
         versions.beginWrite(shipmentIds);
         boolean applied = false;
         try {
-            StatementResult result = client.write(statement);
+            ClientResult result = client.write(statement);
             applied = true;
             violations.checkEquals("row_count", statement, shipmentIds.length, result.rowCount());
             return result;
@@ -77,7 +77,7 @@ record FreightState(
         client.read(Sql.of("SELECT id, depot_id, status FROM shipments WHERE id <= ?", MAX_SAMPLED_ID))
                 .rows()
                 .forEach(shipment -> shipmentsById.put(shipment.getFirst(), shipment.subList(1, shipment.size())));
-        StatementResult expected =
+        ClientResult expected =
                 client.read(Sql.of("SELECT shipment_id, id, reason FROM holds WHERE shipment_id <= ?", MAX_SAMPLED_ID));
         expected.rows().forEach(hold -> hold.addAll(shipmentsById.getOrDefault(hold.getFirst(), List.of())));
         expected.describeDifference(
@@ -87,7 +87,7 @@ record FreightState(
 
     private void checkView(RetryingClient client, String name, String viewQuery, String recomputation)
             throws SQLException {
-        StatementResult actual = client.read(Sql.of(viewQuery));
+        ClientResult actual = client.read(Sql.of(viewQuery));
         client.read(Sql.of(recomputation))
                 .describeDifference(actual)
                 .ifPresent(difference -> violations.report("view", "%s: %s", name, difference));

@@ -7,7 +7,7 @@ import dev.tidemark.workload.client.Backoff;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.load.Json;
+import dev.tidemark.workload.load.SnakeCaseJson;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -41,7 +41,7 @@ final class GeneratorGroup implements AutoCloseable {
         if (share.count() == 1) {
             return List.of(value);
         }
-        writeMessage(step, share.index(), Json.MAPPER.writeValueAsString(value));
+        writeMessage(step, share.index(), SnakeCaseJson.MAPPER.writeValueAsString(value));
         Backoff backoff = new Backoff(TIMEOUT);
         List<String> messages = readMessages(step, 0);
         while (messages.size() < share.count()) {
@@ -55,7 +55,7 @@ final class GeneratorGroup implements AutoCloseable {
         }
         List<T> values = new ArrayList<>();
         for (String message : messages) {
-            values.add(Json.MAPPER.readValue(message, type));
+            values.add(SnakeCaseJson.MAPPER.readValue(message, type));
         }
         return values;
     }

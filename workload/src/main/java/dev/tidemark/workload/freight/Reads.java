@@ -1,8 +1,8 @@
 package dev.tidemark.workload.freight;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -41,7 +41,7 @@ final class Reads implements RequestSource {
     private void readShipment(RetryingClient client, int id) throws SQLException {
         int lowerBound = state.versions().getLowerBound(id);
         Sql query = Sql.of("SELECT version, depot_id, dock, status FROM shipments WHERE id = ?", (long) id);
-        StatementResult result = client.read(query);
+        ClientResult result = client.read(query);
         state.violations().checkEquals("row_count", query, 1, result.rowCount());
         if (result.rowCount() == 1) {
             state.versions().checkObservedVersion(id, lowerBound, result.getLong(0));

@@ -1,8 +1,8 @@
 package dev.tidemark.workload.freight;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
 import java.util.BitSet;
@@ -38,11 +38,11 @@ final class TableTracker {
             long rerouteShipmentIdSum,
             long lastOrderId) {
         static Totals readTotals(RetryingClient client, Dataset dataset) throws SQLException {
-            StatementResult events = client.read(Sql.of("SELECT count(*), max(id) FROM shipment_events"));
-            StatementResult holds = client.read(
+            ClientResult events = client.read(Sql.of("SELECT count(*), max(id) FROM shipment_events"));
+            ClientResult holds = client.read(
                     Sql.of("SELECT count(*), max(id) FROM holds WHERE id > ?", (long) dataset.getBackdatedHoldCount()));
-            StatementResult reroutes = client.read(Sql.of("SELECT count(*), sum(shipment_id) FROM reroutes"));
-            StatementResult orders = client.read(Sql.of("SELECT max(id) FROM dispatch_orders"));
+            ClientResult reroutes = client.read(Sql.of("SELECT count(*), sum(shipment_id) FROM reroutes"));
+            ClientResult orders = client.read(Sql.of("SELECT max(id) FROM dispatch_orders"));
             return new Totals(
                     events.getLong(0),
                     events.getLong(1),

@@ -3,8 +3,8 @@ package dev.tidemark.workload.history;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -53,7 +53,7 @@ final class FlushClient implements AutoCloseable {
     }
 
     /** Sends Parse, Bind, Describe and Execute for the unnamed statement, then Flush, and waits for the result. */
-    StatementResult executeWithFlush(Sql statement) throws IOException, SQLException {
+    ClientResult executeWithFlush(Sql statement) throws IOException, SQLException {
         writeMessage('P', "\0" + statement.inlineParameters().text() + "\0".repeat(3));
         writeMessage('B', "\0".repeat(8));
         writeMessage('D', "P\0");
@@ -85,7 +85,7 @@ final class FlushClient implements AutoCloseable {
     }
 
     /** Reads messages up to one of {@code lastType} or an ErrorResponse. */
-    private StatementResult readResult(char lastType) throws IOException, SQLException {
+    private ClientResult readResult(char lastType) throws IOException, SQLException {
         output.flush();
         List<Integer> typeIds = List.of();
         List<List<@Nullable Object>> rows = new ArrayList<>();
@@ -108,7 +108,7 @@ final class FlushClient implements AutoCloseable {
                 default -> {}
             }
         }
-        return new StatementResult(rowCount, rows);
+        return new ClientResult(rowCount, rows);
     }
 
     private static List<Integer> readTypeIds(ByteBuffer body) {

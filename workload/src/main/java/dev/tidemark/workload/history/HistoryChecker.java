@@ -1,6 +1,6 @@
 package dev.tidemark.workload.history;
 
-import dev.tidemark.workload.client.StatementResult;
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.history.HistoryEvent.Response;
 import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
@@ -73,14 +73,14 @@ final class HistoryChecker implements AutoCloseable {
             lastCommitTimestamp = event.timestamp();
         }
         switch (event.response()) {
-            case Response.Commit(List<StatementResult> results, long snapshotTimestamp) -> {
+            case Response.Commit(List<ClientResult> results, long snapshotTimestamp) -> {
                 compareResults("write_result", event, replayCommit(event), results);
                 if (Statements.isLockingQuery(event.statements().getFirst())) {
                     checkLocks(event, results.getFirst(), snapshotTimestamp);
                 }
             }
             case Response.RecoveredCommit(long rowCount) -> {
-                List<StatementResult> expected = replayCommit(event);
+                List<ClientResult> expected = replayCommit(event);
                 if (event.statements().size() == 1
                         && expected.size() == 1
                         && Statements.isCountedWrite(event.statements().getFirst())
@@ -93,7 +93,7 @@ final class HistoryChecker implements AutoCloseable {
                             event.describeEvent());
                 }
             }
-            case Response.Read(List<StatementResult> results) ->
+            case Response.Read(List<ClientResult> results) ->
                 compareResults(
                         "read_result",
                         event,
@@ -114,7 +114,7 @@ final class HistoryChecker implements AutoCloseable {
     }
 
     /** Applies a committed transaction and returns its expected results, or none if it should have failed. */
-    private List<StatementResult> replayCommit(HistoryEvent commit) throws SQLException {
+    private List<ClientResult> replayCommit(HistoryEvent commit) throws SQLException {
         ReferenceEngine.Evaluation evaluation = engine.evaluateTransaction(commit.statements(), true);
         for (Iterator<HistoryEvent> iterator = unexplainedEvents.iterator(); iterator.hasNext(); ) {
             HistoryEvent event = iterator.next();
@@ -133,7 +133,7 @@ final class HistoryChecker implements AutoCloseable {
     }
 
     /** Of two overlapping transactions that lock one row, at most one may commit. */
-    private void checkLocks(HistoryEvent commit, StatementResult lockedRows, long snapshotTimestamp) {
+    private void checkLocks(HistoryEvent commit, ClientResult lockedRows, long snapshotTimestamp) {
         for (List<@Nullable Object> row : lockedRows.rows()) {
             Long previousTimestamp = lockTimestamps.put(row, commit.timestamp());
             if (previousTimestamp != null && previousTimestamp > snapshotTimestamp) {
@@ -169,12 +169,12 @@ final class HistoryChecker implements AutoCloseable {
     }
 
     private void compareResults(
-            String check, HistoryEvent event, List<StatementResult> expected, List<StatementResult> actual) {
+            String check, HistoryEvent event, List<ClientResult> expected, List<ClientResult> actual) {
         findDifference(expected, actual)
                 .ifPresent(difference -> violations.report(check, "%s: %s", difference, event.describeEvent()));
     }
 
-    private static Optional<String> findDifference(List<StatementResult> expected, List<StatementResult> actual) {
+    private static Optional<String> findDifference(List<ClientResult> expected, List<ClientResult> actual) {
         for (int index = 0; index < expected.size(); index++) {
             Optional<String> difference = expected.get(index).describeDifference(actual.get(index));
             if (difference.isPresent()) {

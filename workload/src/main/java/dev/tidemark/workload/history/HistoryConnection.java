@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.client.Backoff;
+import dev.tidemark.workload.client.ClientResult;
+import dev.tidemark.workload.client.ClientSession;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RequestIds;
 import dev.tidemark.workload.client.RetryingClient.IdempotentCall;
-import dev.tidemark.workload.client.Session;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,7 +28,7 @@ final class HistoryConnection implements AutoCloseable {
     private final Database database;
     private final HistoryOptions options;
     private final List<String> setupStatements;
-    private Session session;
+    private ClientSession session;
 
     /** Connects on first use. */
     HistoryConnection(Database database, HistoryOptions options, List<String> setupStatements) {
@@ -44,7 +44,7 @@ final class HistoryConnection implements AutoCloseable {
         if (rebalance) {
             session.returnToInitialHost();
         }
-        callWithRetries(Session::connectToAnyHost);
+        callWithRetries(ClientSession::connectToAnyHost);
     }
 
     /** Makes the next statement start a new session on the next gateway. */
@@ -64,7 +64,7 @@ final class HistoryConnection implements AutoCloseable {
      * @param lateReplies receives the future reply of the old session
      */
     Reply sendWithoutClosing(Submission submission, Collection<CompletableFuture<Reply>> lateReplies) {
-        Session oldSession = session;
+        ClientSession oldSession = session;
         CompletableFuture<Reply> reply = CompletableFuture.supplyAsync(
                 new SubmissionSender(oldSession, setupStatements, submission, options.getRetryTimeout())
                         ::sendSubmission,
@@ -82,56 +82,56 @@ final class HistoryConnection implements AutoCloseable {
     }
 
     /** Returns the outcomes of the first {@code transactionCount} transactions of a request, and fences each. */
-    List<Outcome> lookUpTransactions(String requestId, int transactionCount) throws SQLException {
-        List<Outcome> outcomes = new ArrayList<>();
+    List<OutcomeLookup> lookUpTransactions(String requestId, int transactionCount) throws SQLException {
+        List<OutcomeLookup> outcomes = new ArrayList<>();
         for (int index = 0; index < transactionCount; index++) {
-            StatementResult result = readWithRetries(Sql.of(
+            ClientResult result = readWithRetries(Sql.of(
                     "SELECT status, commit_timestamp, row_count FROM tidemark.outcome(?)",
                     RequestIds.getTransactionId(requestId, index)));
-            outcomes.add(new Outcome(getText(result, 0), result.getLong(1), result.getLong(2)));
+            outcomes.add(new OutcomeLookup(getText(result, 0), result.getLong(1), result.getLong(2)));
         }
         return outcomes;
     }
 
     /** Returns what {@link #lookUpTransactions} would, from one look-up, and any further commits that it reports. */
-    List<Outcome> lookUpPipeline(String requestId, int transactionCount) throws SQLException {
-        StatementResult result = readWithRetries(Sql.of(
+    List<OutcomeLookup> lookUpPipeline(String requestId, int transactionCount) throws SQLException {
+        ClientResult result = readWithRetries(Sql.of(
                 "SELECT status, transaction_count, array_to_string(commit_timestamps, ','), array_to_string(row_counts, ',') FROM tidemark.outcome(?)",
                 requestId));
-        List<Outcome> outcomes = new ArrayList<>();
+        List<OutcomeLookup> outcomes = new ArrayList<>();
         for (int index = 0; index < Math.max(transactionCount, result.getLong(1)); index++) {
             if (index < result.getLong(1)) {
-                outcomes.add(
-                        new Outcome(getText(result, 0), getElement(result, 2, index), getElement(result, 3, index)));
+                outcomes.add(new OutcomeLookup(
+                        getText(result, 0), getElement(result, 2, index), getElement(result, 3, index)));
             } else {
-                outcomes.add(new Outcome(index == 0 ? getText(result, 0) : Outcome.NOT_COMMITTED, 0, 0));
+                outcomes.add(new OutcomeLookup(index == 0 ? getText(result, 0) : OutcomeLookup.NOT_COMMITTED, 0, 0));
             }
         }
         return outcomes;
     }
 
     /** Returns the commits of the session {@code sessionId} after {@code timestamp}, in the order of their sequence. */
-    List<Outcome> lookUpSession(String sessionId, long timestamp) throws SQLException {
-        StatementResult result = readWithRetries(Sql.of(
+    List<OutcomeLookup> lookUpSession(String sessionId, long timestamp) throws SQLException {
+        ClientResult result = readWithRetries(Sql.of(
                 "SELECT commit_timestamp, row_count FROM tidemark.session_outcomes(?) WHERE commit_timestamp > ? ORDER BY sequence",
                 sessionId,
                 timestamp));
         return result.rows().stream()
-                .map(row -> new Outcome(
-                        Outcome.COMMITTED, (Long) requireNonNull(row.get(0)), (Long) requireNonNull(row.get(1))))
+                .map(row -> new OutcomeLookup(
+                        OutcomeLookup.COMMITTED, (Long) requireNonNull(row.get(0)), (Long) requireNonNull(row.get(1))))
                 .toList();
     }
 
-    private static String getText(StatementResult result, int columnIndex) {
+    private static String getText(ClientResult result, int columnIndex) {
         return String.valueOf(result.rows().getFirst().get(columnIndex));
     }
 
-    private static long getElement(StatementResult result, int columnIndex, int elementIndex) {
+    private static long getElement(ClientResult result, int columnIndex, int elementIndex) {
         return Long.parseLong(
                 Splitter.on(',').splitToList(getText(result, columnIndex)).get(elementIndex));
     }
 
-    private StatementResult readWithRetries(Sql query) throws SQLException {
+    private ClientResult readWithRetries(Sql query) throws SQLException {
         return callWithRetries(current -> current.execute(query).getLast());
     }
 

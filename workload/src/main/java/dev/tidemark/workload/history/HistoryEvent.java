@@ -1,7 +1,7 @@
 package dev.tidemark.workload.history;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import java.util.Comparator;
 import java.util.List;
 
@@ -25,13 +25,13 @@ record HistoryEvent(
          *
          * @param snapshotTimestamp the snapshot of a transaction that starts with a locking query
          */
-        record Commit(List<StatementResult> results, long snapshotTimestamp) implements Response {}
+        record Commit(List<ClientResult> results, long snapshotTimestamp) implements Response {}
 
         /** A write that a look-up reported as committed. The row count is defined only for a single statement. */
         record RecoveredCommit(long rowCount) implements Response {}
 
         /** A read-only transaction, with one result per statement. */
-        record Read(List<StatementResult> results) implements Response {}
+        record Read(List<ClientResult> results) implements Response {}
 
         /** A data-dependent error in the state at the event's timestamp. */
         record Failure(String sqlState) implements Response {}
@@ -45,7 +45,7 @@ record HistoryEvent(
         record UntimedFailure(String sqlState, long endNanos) implements Untimed {}
 
         /** The results of a transaction that then rolled back, with one result per statement. */
-        record UntimedRead(List<StatementResult> results, long endNanos) implements Untimed {}
+        record UntimedRead(List<ClientResult> results, long endNanos) implements Untimed {}
     }
 
     /** Returns whether the event is a committed write, whose timestamp no other write may have. */

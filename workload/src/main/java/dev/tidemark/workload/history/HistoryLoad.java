@@ -54,7 +54,8 @@ final class HistoryLoad {
         try (HistorySession session = new HistorySession(run, Recovery.REQUEST_LOOK_UP, List.of(), seeds.split())) {
             for (Sql write : HistorySchema.getInitialWrites()) {
                 checkState(
-                        session.sendOperation(Operation.of(Kind.SWEEP, Transaction.Type.DEPENDENT, List.of(write))),
+                        session.sendOperation(
+                                Operation.of(Kind.SWEEP, PlannedTransaction.Type.DEPENDENT, List.of(write))),
                         "cannot write the initial rows: %s %s",
                         run.counts(),
                         run.violations().getMessages());
@@ -160,8 +161,8 @@ final class HistoryLoad {
                     run, Recovery.REQUEST_LOOK_UP, List.of("SET tidemark.read_replica = " + replica), seeds.split())) {
                 Backoff backoff = new Backoff(FINAL_READ_TIMEOUT);
                 for (Relation relation : Iterables.concat(HistorySchema.TABLES, HistorySchema.VIEWS)) {
-                    while (!session.sendOperation(
-                            Operation.of(Kind.READ, Transaction.Type.READ_ONLY, List.of(relation.createFullScan())))) {
+                    while (!session.sendOperation(Operation.of(
+                            Kind.READ, PlannedTransaction.Type.READ_ONLY, List.of(relation.createFullScan())))) {
                         if (!backoff.awaitNextAttempt()) {
                             run.violations()
                                     .report(

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tidemark.workload.load.Json;
+import dev.tidemark.workload.load.SnakeCaseJson;
 import java.io.IOException;
 import java.io.Writer;
 import java.sql.SQLException;
@@ -110,7 +110,7 @@ final class HistoryRecorder {
                 for (HistoryEvent event : events) {
                     checker.addEvent(event);
                     if (output != null) {
-                        output.append(Json.MAPPER.writeValueAsString(Map.of(
+                        output.append(SnakeCaseJson.MAPPER.writeValueAsString(Map.of(
                                         "type", event.response().getClass().getSimpleName(), "event", event)))
                                 .append('\n');
                     }

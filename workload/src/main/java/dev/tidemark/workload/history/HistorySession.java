@@ -1,10 +1,10 @@
 package dev.tidemark.workload.history;
 
 import com.google.common.base.Ascii;
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RequestIds;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.history.HistoryEvent.Response;
 import dev.tidemark.workload.history.Operation.Kind;
 import dev.tidemark.workload.load.Violations;
@@ -285,7 +285,7 @@ final class HistorySession implements AutoCloseable {
         int start = 0;
         for (int index = 0; index < operation.transactions().size(); index++) {
             List<Sql> statements = operation.transactions().get(index).statements();
-            List<StatementResult> ownResults = reply.results().subList(start, start + statements.size());
+            List<ClientResult> ownResults = reply.results().subList(start, start + statements.size());
             start += statements.size();
             if (index < timestamps.size()) {
                 request.recordEvent(
@@ -314,8 +314,8 @@ final class HistorySession implements AutoCloseable {
 
     /** A look-up and a resubmission must both repeat {@code reply}. */
     private void checkAcknowledgedOutcomes(Request request, Reply reply) throws SQLException {
-        List<Outcome> outcomes = lookUpOutcomes(request, false);
-        if (!outcomes.stream().map(Outcome::commitTimestamp).toList().equals(reply.noticeTimestamps())
+        List<OutcomeLookup> outcomes = lookUpOutcomes(request, false);
+        if (!outcomes.stream().map(OutcomeLookup::commitTimestamp).toList().equals(reply.noticeTimestamps())
                 || (reply.results().size() == 1
                         && Statements.isCountedWrite(
                                 request.operation.getStatements().getFirst())
@@ -412,13 +412,13 @@ final class HistorySession implements AutoCloseable {
     private void recordCommittedPrefix(Request request, boolean isUnknown, @Nullable Reply onlyReply)
             throws SQLException {
         Operation operation = request.operation;
-        List<Outcome> outcomes = lookUpOutcomes(request, isUnknown);
+        List<OutcomeLookup> outcomes = lookUpOutcomes(request, isUnknown);
         int writeCount = operation.getWriteCount();
         if (outcomes.size() > writeCount) {
             violations.report("outcome", "expected at most %d outcomes, but got %s: %s", writeCount, outcomes, request);
         }
         for (int index = 0; index < Math.min(outcomes.size(), writeCount); index++) {
-            Outcome outcome = outcomes.get(index);
+            OutcomeLookup outcome = outcomes.get(index);
             List<Sql> statements = operation.transactions().get(index).statements();
             if (outcome.isUnknown()) {
                 violations.report(
@@ -457,7 +457,7 @@ final class HistorySession implements AutoCloseable {
     }
 
     /** Returns the outcomes of the write transactions in order. A session's list omits those that did not commit. */
-    private List<Outcome> lookUpOutcomes(Request request, boolean isUnknown) throws SQLException {
+    private List<OutcomeLookup> lookUpOutcomes(Request request, boolean isUnknown) throws SQLException {
         int writeCount = request.operation.getWriteCount();
         if (request.hasId()) {
             return options.hasFeature(Feature.PIPELINE_LOOK_UP) && random.nextInt(4) > 0

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** One request of a history session, divided into the transactions that the documented rules make of it. */
-record Operation(Kind kind, List<Transaction> transactions) {
+record Operation(Kind kind, List<PlannedTransaction> transactions) {
     static final String SWEEP_RETURNING_CLAUSE = " RETURNING age AS swept_age";
     private static final Pattern ALTERED_COLUMN_RETURNING = Pattern.compile(" RETURNING (extra|gate|door)$");
 
@@ -59,8 +59,8 @@ record Operation(Kind kind, List<Transaction> transactions) {
         }
     }
 
-    static Operation of(Kind kind, Transaction.Type type, List<Sql> statements) {
-        return new Operation(kind, List.of(new Transaction(type, statements)));
+    static Operation of(Kind kind, PlannedTransaction.Type type, List<Sql> statements) {
+        return new Operation(kind, List.of(new PlannedTransaction(type, statements)));
     }
 
     List<Sql> getStatements() {
@@ -71,7 +71,7 @@ record Operation(Kind kind, List<Transaction> transactions) {
 
     /** Returns the number of write transactions; a read-only transaction can only be the last. */
     int getWriteCount() {
-        return transactions.size() - (transactions.getLast().type() == Transaction.Type.READ_ONLY ? 1 : 0);
+        return transactions.size() - (transactions.getLast().type() == PlannedTransaction.Type.READ_ONLY ? 1 : 0);
     }
 
     /** A resubmission cannot return the rows of a staged write, of one that a savepoint undid, or of a dropped column. */
@@ -91,9 +91,10 @@ record Operation(Kind kind, List<Transaction> transactions) {
     }
 
     Operation replaceStatements(int transactionIndex, List<Sql> statements) {
-        List<Transaction> replaced = new ArrayList<>(transactions);
+        List<PlannedTransaction> replaced = new ArrayList<>(transactions);
         replaced.set(
-                transactionIndex, new Transaction(replaced.get(transactionIndex).type(), statements));
+                transactionIndex,
+                new PlannedTransaction(replaced.get(transactionIndex).type(), statements));
         return new Operation(kind, replaced);
     }
 
@@ -107,6 +108,6 @@ record Operation(Kind kind, List<Transaction> transactions) {
     }
 
     boolean commitsWithNext(int index) {
-        return transactions.get(index).type() == Transaction.Type.BLIND && index + 1 < getWriteCount();
+        return transactions.get(index).type() == PlannedTransaction.Type.BLIND && index + 1 < getWriteCount();
     }
 }

@@ -2,7 +2,7 @@ package dev.tidemark.workload.history;
 
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.history.Operation.Kind;
-import dev.tidemark.workload.history.Transaction.Type;
+import dev.tidemark.workload.history.PlannedTransaction.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -84,12 +84,12 @@ final class OperationGenerator {
                     Type.DEPENDENT,
                     statements);
         }
-        List<Transaction> transactions = new ArrayList<>();
-        statements.forEach(statement -> transactions.add(Transaction.of(Type.DEPENDENT, statement)));
+        List<PlannedTransaction> transactions = new ArrayList<>();
+        statements.forEach(statement -> transactions.add(PlannedTransaction.of(Type.DEPENDENT, statement)));
         if (random.nextInt(3) == 0) {
             List<Sql> blindWrites = drawBlindWrites();
             blindWrites.addAll(drawStatements(StatementShapes.BLIND_BULK_WRITES, random.nextInt(2)));
-            transactions.add(statements.size() / 2, new Transaction(Type.BLIND, blindWrites));
+            transactions.add(statements.size() / 2, new PlannedTransaction(Type.BLIND, blindWrites));
         }
         return new Operation(Kind.SWEEP, transactions);
     }
@@ -99,18 +99,18 @@ final class OperationGenerator {
     }
 
     private Operation drawSplitPipeline() {
-        List<Transaction> transactions = new ArrayList<>();
+        List<PlannedTransaction> transactions = new ArrayList<>();
         for (int remaining = drawPipelineLength(); remaining > 0; remaining--) {
             if (random.nextBoolean()) {
-                transactions.add(new Transaction(Type.BLIND, drawBlindWrites()));
+                transactions.add(new PlannedTransaction(Type.BLIND, drawBlindWrites()));
                 if (remaining == 1 && random.nextBoolean()) {
                     return new Operation(Kind.SPLIT_PIPELINE, transactions);
                 }
             }
-            transactions.add(Transaction.of(Type.DEPENDENT, drawDependentWrite()));
+            transactions.add(PlannedTransaction.of(Type.DEPENDENT, drawDependentWrite()));
         }
         if (random.nextInt(3) == 0) {
-            transactions.add(new Transaction(Type.READ_ONLY, drawStatements(StatementShapes.READS, 1)));
+            transactions.add(new PlannedTransaction(Type.READ_ONLY, drawStatements(StatementShapes.READS, 1)));
         }
         return new Operation(Kind.SPLIT_PIPELINE, transactions);
     }

@@ -1,8 +1,8 @@
 package dev.tidemark.workload.history;
 
-import dev.tidemark.workload.client.Session;
+import dev.tidemark.workload.client.ClientResult;
+import dev.tidemark.workload.client.ClientSession;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -31,7 +31,7 @@ final class ReferenceEngine implements AutoCloseable {
      *     to the commit can report a later one.
      * @param hasFailed whether a statement failed that is not recoverable
      */
-    record Evaluation(List<StatementResult> results, Set<String> sqlStates, boolean hasFailed) {}
+    record Evaluation(List<ClientResult> results, Set<String> sqlStates, boolean hasFailed) {}
 
     ReferenceEngine() throws SQLException {
         Properties properties = new Properties();
@@ -47,7 +47,7 @@ final class ReferenceEngine implements AutoCloseable {
 
     /** Runs a transaction, and keeps its effect if {@code commit} is set and it did not fail. */
     Evaluation evaluateTransaction(List<Sql> statements, boolean commit) throws SQLException {
-        List<StatementResult> results = new ArrayList<>();
+        List<ClientResult> results = new ArrayList<>();
         Set<String> sqlStates = new TreeSet<>();
         boolean hasFailed = false;
         for (Sql statement : statements) {
@@ -72,7 +72,7 @@ final class ReferenceEngine implements AutoCloseable {
         return new Evaluation(results, sqlStates, hasFailed);
     }
 
-    private StatementResult executeStatement(Sql sql) throws SQLException {
+    private ClientResult executeStatement(Sql sql) throws SQLException {
         if (CopyStatements.isCopy(sql)) {
             return copyRows(CopyStatements.generateRows(sql));
         }
@@ -80,23 +80,23 @@ final class ReferenceEngine implements AutoCloseable {
             try (Statement statement = connection.createStatement()) {
                 statement.execute(translateStatement(sql.text()));
             }
-            return StatementResult.ofRowCount(0);
+            return ClientResult.ofRowCount(0);
         }
         PreparedStatement statement = preparedStatements.get(sql.text());
         if (statement == null) {
             statement = connection.prepareStatement(translateStatement(sql.text()));
             preparedStatements.put(sql.text(), statement);
         }
-        Session.bindParameters(statement, sql);
+        ClientSession.bindParameters(statement, sql);
         if (!statement.execute()) {
-            return StatementResult.ofRowCount(statement.getUpdateCount());
+            return ClientResult.ofRowCount(statement.getUpdateCount());
         }
         try (ResultSet resultSet = statement.getResultSet()) {
-            return StatementResult.readRows(resultSet);
+            return ClientResult.readRows(resultSet);
         }
     }
 
-    private StatementResult copyRows(List<CopyStatements.ImportRow> rows) throws SQLException {
+    private ClientResult copyRows(List<CopyStatements.ImportRow> rows) throws SQLException {
         for (CopyStatements.ImportRow row : rows) {
             executeStatement(Sql.of(
                     "INSERT INTO " + CopyStatements.TABLE_NAME + " VALUES (?, ?, ?)",
@@ -104,7 +104,7 @@ final class ReferenceEngine implements AutoCloseable {
                     row.amount(),
                     row.payload()));
         }
-        return StatementResult.ofRowCount(rows.size());
+        return ClientResult.ofRowCount(rows.size());
     }
 
     /** Replaces the syntax that SQLite lacks by syntax with the same meaning in a serial run. */

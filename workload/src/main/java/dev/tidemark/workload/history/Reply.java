@@ -1,7 +1,7 @@
 package dev.tidemark.workload.history;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.ErrorClass;
-import dev.tidemark.workload.client.StatementResult;
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param readTimestamp the parameter {@code tidemark.read_timestamp} afterward, or 0
  */
 record Reply(
-        List<StatementResult> results,
+        List<ClientResult> results,
         @Nullable SQLException error,
         List<Long> noticeTimestamps,
         long commitTimestamp,

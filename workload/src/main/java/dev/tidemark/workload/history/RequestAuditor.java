@@ -87,14 +87,14 @@ final class RequestAuditor implements AutoCloseable {
         HistoryConnection connection = connectToGateway(run.database(), request);
         String id = requireNonNull(submission.requestId());
         int writeCount = submission.operation().getWriteCount();
-        List<Outcome> outcomes = run.options().hasFeature(Feature.PIPELINE_LOOK_UP) && random.nextBoolean()
+        List<OutcomeLookup> outcomes = run.options().hasFeature(Feature.PIPELINE_LOOK_UP) && random.nextBoolean()
                 ? connection.lookUpPipeline(id, writeCount)
                 : connection.lookUpTransactions(id, writeCount);
         int knownCount = (int)
                 outcomes.stream().takeWhile(outcome -> !outcome.isUnknown()).count();
         run.countEnding(getLabel("look_up", request), outcomes.getFirst().status());
         List<Long> expected = request.commitTimestamps();
-        if (!Outcome.getCommitTimestamps(outcomes.subList(0, knownCount))
+        if (!OutcomeLookup.getCommitTimestamps(outcomes.subList(0, knownCount))
                         .equals(expected.subList(0, Math.min(knownCount, expected.size())))
                 || (knownCount < outcomes.size() && !isExpiredId(request))) {
             reportViolation("outcome_changed", request, "a look-up returned " + outcomes);
@@ -150,8 +150,8 @@ final class RequestAuditor implements AutoCloseable {
     private Operation replaceStatement(ResolvedRequest request) {
         Operation operation = request.submission().operation();
         int transactionIndex = random.nextInt(request.commitTimestamps().size());
-        Transaction transaction = operation.transactions().get(transactionIndex);
-        boolean isBlind = transaction.type() == Transaction.Type.BLIND;
+        PlannedTransaction transaction = operation.transactions().get(transactionIndex);
+        boolean isBlind = transaction.type() == PlannedTransaction.Type.BLIND;
         Sql other = isBlind ? OTHER_BLIND_WRITE : OTHER_DEPENDENT_WRITE;
         List<Sql> statements = new ArrayList<>(transaction.statements());
         int index = random.nextInt(statements.size());

@@ -1,8 +1,8 @@
 package dev.tidemark.workload.history;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -45,7 +45,7 @@ final class Resubmissions {
     }
 
     /** Compares the recorded results. Queries after the last write, and those that are answered at once, run again. */
-    static boolean hasSameResults(Operation operation, List<StatementResult> expected, List<StatementResult> actual) {
+    static boolean hasSameResults(Operation operation, List<ClientResult> expected, List<ClientResult> actual) {
         List<Sql> recordedStatements = operation.transactions().subList(0, operation.getWriteCount()).stream()
                 .flatMap(transaction -> transaction.statements().stream())
                 .toList();

@@ -66,7 +66,7 @@ final class SchemaChanger {
             for (int count = 0; appliedChanges.contains(change) && running.getAsBoolean(); count++) {
                 if (count < READS_PER_VIEW) {
                     session.sendOperation(Operation.of(
-                            Kind.READ_NEW_VIEW, Transaction.Type.READ_ONLY, List.of(view.createFullScan())));
+                            Kind.READ_NEW_VIEW, PlannedTransaction.Type.READ_ONLY, List.of(view.createFullScan())));
                 } else {
                     toggleChange(change);
                 }
@@ -85,7 +85,7 @@ final class SchemaChanger {
 
     private void toggleChange(Change change) throws SQLException {
         String statement = appliedChanges.contains(change) ? change.revertStatement : change.applyStatement;
-        if (session.sendOperation(Operation.of(Kind.DDL, Transaction.Type.DEPENDENT, List.of(Sql.of(statement))))
+        if (session.sendOperation(Operation.of(Kind.DDL, PlannedTransaction.Type.DEPENDENT, List.of(Sql.of(statement))))
                 && !appliedChanges.add(change)) {
             appliedChanges.remove(change);
         }

@@ -30,9 +30,9 @@ final class SessionCommits {
     }
 
     /** Checks that the session's outcomes have the added commits, and returns the later ones. */
-    List<Outcome> lookUpLaterCommits(HistoryConnection connection) throws SQLException {
-        List<Outcome> outcomes = connection.lookUpSession(sessionId, listedTimestamp);
-        List<Long> timestamps = Outcome.getCommitTimestamps(outcomes);
+    List<OutcomeLookup> lookUpLaterCommits(HistoryConnection connection) throws SQLException {
+        List<OutcomeLookup> outcomes = connection.lookUpSession(sessionId, listedTimestamp);
+        List<Long> timestamps = OutcomeLookup.getCommitTimestamps(outcomes);
         long lastAddedTimestamp = unlistedCommits.isEmpty() ? listedTimestamp : unlistedCommits.lastKey();
         unlistedCommits
                 .entrySet()

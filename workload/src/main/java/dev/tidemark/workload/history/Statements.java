@@ -1,7 +1,7 @@
 package dev.tidemark.workload.history;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -41,8 +41,8 @@ final class Statements {
         return statement.text().endsWith(RECOVERABLE_SUFFIX);
     }
 
-    static StatementResult createErrorResult(String sqlState) {
-        return new StatementResult(0, List.of(List.of("SQLSTATE " + sqlState)));
+    static ClientResult createErrorResult(String sqlState) {
+        return new ClientResult(0, List.of(List.of("SQLSTATE " + sqlState)));
     }
 
     private static boolean hasPrefix(Sql statement, String... prefixes) {

@@ -1,9 +1,9 @@
 package dev.tidemark.workload.history;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tidemark.workload.client.Session;
+import dev.tidemark.workload.client.ClientResult;
+import dev.tidemark.workload.client.ClientSession;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.history.Operation.Kind;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -23,14 +23,15 @@ final class SubmissionSender {
     private static final String READ_TIMESTAMP = "tidemark.read_timestamp";
     private static final String COMMIT_NOTICE_PREFIX = "committed at timestamp ";
 
-    private final Session session;
+    private final ClientSession session;
     private final List<String> setupStatements;
     private final Submission submission;
     private final Duration socketTimeout;
-    private final List<StatementResult> results = new ArrayList<>();
+    private final List<ClientResult> results = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
 
-    SubmissionSender(Session session, List<String> setupStatements, Submission submission, Duration socketTimeout) {
+    SubmissionSender(
+            ClientSession session, List<String> setupStatements, Submission submission, Duration socketTimeout) {
         this.session = session;
         this.setupStatements = setupStatements;
         this.submission = submission;
@@ -90,7 +91,7 @@ final class SubmissionSender {
             executePipeline(createIdStatement(false));
             results.addAll(executeStatement(pipeline));
         } else {
-            List<StatementResult> all = executePipeline(
+            List<ClientResult> all = executePipeline(
                     Sql.joinStatements(List.of(createIdStatement(submission.isLocalId()), prepareText(pipeline))));
             results.addAll(all.subList(1, all.size()));
         }
@@ -162,7 +163,7 @@ final class SubmissionSender {
         return submission.usesLiterals() ? sql.inlineParameters() : sql;
     }
 
-    private List<StatementResult> executeStatement(Sql statement) throws SQLException {
+    private List<ClientResult> executeStatement(Sql statement) throws SQLException {
         if (CopyStatements.isCopy(statement)) {
             return List.of(executeCopy(statement));
         }
@@ -181,17 +182,17 @@ final class SubmissionSender {
         }
     }
 
-    private StatementResult executeCopy(Sql copy) throws SQLException {
+    private ClientResult executeCopy(Sql copy) throws SQLException {
         Connection connection = session.connectToAnyHost();
         connection.clearWarnings();
         long rowCount = session.copyIn(CopyStatements.TABLE_NAME, CopyStatements.formatRows(copy));
         for (SQLWarning notice = connection.getWarnings(); notice != null; notice = notice.getNextWarning()) {
             notices.add(String.valueOf(notice.getMessage()));
         }
-        return StatementResult.ofRowCount(rowCount);
+        return ClientResult.ofRowCount(rowCount);
     }
 
-    private List<StatementResult> executePipeline(Sql pipeline) throws SQLException {
+    private List<ClientResult> executePipeline(Sql pipeline) throws SQLException {
         try {
             return session.execute(pipeline);
         } finally {
@@ -214,7 +215,7 @@ final class SubmissionSender {
     }
 
     /** Connects {@code session} if necessary. */
-    static void setSocketTimeout(Session session, Duration timeout) throws SQLException {
+    static void setSocketTimeout(ClientSession session, Duration timeout) throws SQLException {
         session.connectToAnyHost().setNetworkTimeout(Runnable::run, Math.toIntExact(timeout.toMillis()));
     }
 

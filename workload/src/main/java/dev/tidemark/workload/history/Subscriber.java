@@ -3,10 +3,10 @@ package dev.tidemark.workload.history;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.FormatMethod;
+import dev.tidemark.workload.client.ClientResult;
+import dev.tidemark.workload.client.ClientSession;
 import dev.tidemark.workload.client.ErrorClass;
-import dev.tidemark.workload.client.Session;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.history.HistoryEvent.Response;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -56,7 +56,7 @@ final class Subscriber implements AutoCloseable {
     private final HistoryRun run;
     private final RandomGenerator random;
     private final BooleanSupplier running;
-    private final Session session;
+    private final ClientSession session;
 
     /** One source, followed across resumptions. */
     private final class Subscription {
@@ -103,7 +103,7 @@ final class Subscriber implements AutoCloseable {
                     progressServingTime = timestamp >= latestTimestamp ? servingTime : progressServingTime;
                     run.recorder().advanceLowerBound(Subscriber.this, timestamp);
                 } else {
-                    List<@Nullable Object> row = StatementResult.readRow(stream, METADATA_COLUMN_COUNT);
+                    List<@Nullable Object> row = ClientResult.readRow(stream, METADATA_COLUMN_COUNT);
                     int diff = stream.getInt("diff");
                     rows.add(row, Math.max(0, diff));
                     removedRows.addAll(Collections.nCopies(Math.max(0, -diff), row));
@@ -132,7 +132,7 @@ final class Subscriber implements AutoCloseable {
                                 lowerBound,
                                 timestamp,
                                 List.of(Sql.of("SELECT * FROM " + source)),
-                                new Response.Read(List.of(new StatementResult(rows.size(), new ArrayList<>(rows))))));
+                                new Response.Read(List.of(new ClientResult(rows.size(), new ArrayList<>(rows))))));
             }
         }
 

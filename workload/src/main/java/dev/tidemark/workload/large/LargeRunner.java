@@ -2,11 +2,11 @@ package dev.tidemark.workload.large;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.Dialect;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.LatencySummary;
 import dev.tidemark.workload.load.TaskGroup;
@@ -168,7 +168,7 @@ public record LargeRunner(Database database, LargeOptions options, Violations vi
     }
 
     private void checkTotals(RetryingClient client, Rollup rollup, String asOfClause) throws SQLException {
-        StatementResult expected = client.read(Sql.of(rollup.getExpectedTotals() + asOfClause));
+        ClientResult expected = client.read(Sql.of(rollup.getExpectedTotals() + asOfClause));
         expected.describeDifference(client.read(Sql.of(Rollup.getInsertedTotals())))
                 .ifPresent(difference ->
                         violations.report("rollup", "%s%s: %s", rollup.getName(), asOfClause, difference));

@@ -15,7 +15,7 @@ public interface Report {
     /** Prints the report and returns the exit code: 0 if it has no violations, otherwise 1. */
     default int printReport(PrintStream output, boolean json) throws IOException {
         if (json) {
-            output.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this));
+            output.println(SnakeCaseJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this));
         } else {
             printFigures(output);
             violations().forEach(message -> output.println("VIOLATION " + message));

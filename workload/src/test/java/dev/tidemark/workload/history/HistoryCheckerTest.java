@@ -2,8 +2,8 @@ package dev.tidemark.workload.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import dev.tidemark.workload.history.HistoryEvent.Response;
 import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
@@ -23,7 +23,7 @@ class HistoryCheckerTest {
     private static final Sql INSERT = Sql.of("INSERT INTO history_accounts (id, group_id, balance) VALUES (1, 1, 100)");
     private static final Sql READ = Sql.of("SELECT balance FROM history_accounts WHERE id = 1");
     private static final Sql READ_VIEW = Sql.of("SELECT total FROM history_totals");
-    private static final StatementResult ONE_ROW = StatementResult.ofRowCount(1);
+    private static final ClientResult ONE_ROW = ClientResult.ofRowCount(1);
 
     @Test
     void acceptsSerialHistoryAddedOutOfOrder() throws SQLException {
@@ -44,8 +44,8 @@ class HistoryCheckerTest {
     @Test
     void detectsRowDeletedTwice() throws SQLException {
         assertThat(findViolations(
-                        createCommit(20, DELETE, StatementResult.ofRowCount(1)),
-                        createCommit(21, DELETE, StatementResult.ofRowCount(1))))
+                        createCommit(20, DELETE, ClientResult.ofRowCount(1)),
+                        createCommit(21, DELETE, ClientResult.ofRowCount(1))))
                 .containsExactly("write_result");
     }
 
@@ -78,7 +78,7 @@ class HistoryCheckerTest {
 
     @Test
     void detectsCommitThatViolatesConstraint() throws SQLException {
-        assertThat(findViolations(createCommit(20, INSERT, StatementResult.ofRowCount(1))))
+        assertThat(findViolations(createCommit(20, INSERT, ClientResult.ofRowCount(1))))
                 .containsExactly("missing_error");
     }
 
@@ -93,8 +93,8 @@ class HistoryCheckerTest {
 
     @Test
     void acceptsUntimedErrorOnlyIfConcurrentCommitExplainsIt() throws SQLException {
-        HistoryEvent delete = createCommit(20, DELETE, StatementResult.ofRowCount(1));
-        HistoryEvent insert = createCommit(30, INSERT, StatementResult.ofRowCount(1));
+        HistoryEvent delete = createCommit(20, DELETE, ClientResult.ofRowCount(1));
+        HistoryEvent insert = createCommit(30, INSERT, ClientResult.ofRowCount(1));
         assertThat(findViolations(delete, insert, createEvent(21, INSERT, new Response.UntimedFailure("23505", 35))))
                 .isEmpty();
         assertThat(findViolations(delete, insert, createEvent(21, INSERT, new Response.UntimedFailure("23505", 25))))
@@ -161,7 +161,7 @@ class HistoryCheckerTest {
         HistoryEvent addColumn = createCommit(
                 20,
                 Sql.of("ALTER TABLE history_accounts ADD COLUMN extra bigint DEFAULT 7"),
-                StatementResult.ofRowCount(0));
+                ClientResult.ofRowCount(0));
         Sql readColumn = Sql.of("SELECT extra FROM history_accounts");
         Response missingColumn = new Response.UntimedFailure("42703", 40);
         assertThat(findViolations(addColumn, createEvent(19, readColumn, missingColumn), createRead(20, readColumn, 7)))
@@ -173,12 +173,12 @@ class HistoryCheckerTest {
     @Test
     void detectsConstraintThatExistingRowsViolate() throws SQLException {
         Sql addConstraint = Sql.of("ALTER TABLE history_accounts ADD CONSTRAINT small CHECK (balance < 100)");
-        assertThat(findViolations(createCommit(20, addConstraint, StatementResult.ofRowCount(0))))
+        assertThat(findViolations(createCommit(20, addConstraint, ClientResult.ofRowCount(0))))
                 .containsExactly("missing_error");
     }
 
     private static HistoryEvent createTransaction(
-            long timestamp, long snapshotTimestamp, List<Sql> statements, StatementResult... results) {
+            long timestamp, long snapshotTimestamp, List<Sql> statements, ClientResult... results) {
         return new HistoryEvent(
                 "id", timestamp, 0, timestamp, statements, new Response.Commit(List.of(results), snapshotTimestamp));
     }
@@ -197,14 +197,14 @@ class HistoryCheckerTest {
     private static Set<String> findViolations(HistoryEvent... events) throws SQLException {
         Violations violations = new Violations();
         try (HistoryChecker checker = new HistoryChecker(violations)) {
-            checker.addEvent(createCommit(10, INSERT, StatementResult.ofRowCount(1)));
+            checker.addEvent(createCommit(10, INSERT, ClientResult.ofRowCount(1)));
             Arrays.stream(events).forEach(checker::addEvent);
             checker.finishReplay();
         }
         return violations.getCounts().keySet();
     }
 
-    private static HistoryEvent createCommit(long timestamp, Sql statement, StatementResult result) {
+    private static HistoryEvent createCommit(long timestamp, Sql statement, ClientResult result) {
         return createEvent(timestamp, statement, new Response.Commit(List.of(result), 0));
     }
 
@@ -217,7 +217,7 @@ class HistoryCheckerTest {
         return new HistoryEvent("id", timestamp, 0, timestamp, List.of(statement), response);
     }
 
-    private static StatementResult createRow(long value) {
-        return new StatementResult(1, List.of(List.of(value)));
+    private static ClientResult createRow(long value) {
+        return new ClientResult(1, List.of(List.of(value)));
     }
 }

@@ -72,7 +72,8 @@ class ReferenceEngineTest {
     }
 
     private HistoryEvent executeTransaction(HistoryConnection connection, List<Sql> statements) {
-        Operation operation = Operation.of(Operation.Kind.INTERACTIVE_COMMIT, Transaction.Type.DEPENDENT, statements);
+        Operation operation =
+                Operation.of(Operation.Kind.INTERACTIVE_COMMIT, PlannedTransaction.Type.DEPENDENT, statements);
         Reply reply =
                 connection.sendSubmission(new Submission(operation, null, false, 0, timestamp % 4 == 0, Duration.ZERO));
         Response response = new Response.Commit(reply.results(), timestamp);

@@ -2,8 +2,8 @@ package dev.tidemark.workload.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Sql;
-import dev.tidemark.workload.client.StatementResult;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,8 +13,8 @@ class ResubmissionsTest {
     private static final Operation WRITE_THEN_READ = new Operation(
             Operation.Kind.SPLIT_PIPELINE,
             List.of(
-                    Transaction.of(Transaction.Type.DEPENDENT, Sql.of("DELETE FROM history_flags")),
-                    Transaction.of(Transaction.Type.READ_ONLY, Sql.of("SELECT * FROM history_flags"))));
+                    PlannedTransaction.of(PlannedTransaction.Type.DEPENDENT, Sql.of("DELETE FROM history_flags")),
+                    PlannedTransaction.of(PlannedTransaction.Type.READ_ONLY, Sql.of("SELECT * FROM history_flags"))));
 
     @Test
     void requiresSameWriteResultAndTimestamp() {
@@ -44,7 +44,7 @@ class ResubmissionsTest {
     @Test
     void acceptsLostResultsOnlyAfterRaceOfOpenTransactions() {
         Operation interactive = Operation.of(
-                Operation.Kind.INTERACTIVE_COMMIT, Transaction.Type.DEPENDENT, WRITE_THEN_READ.getStatements());
+                Operation.Kind.INTERACTIVE_COMMIT, PlannedTransaction.Type.DEPENDENT, WRITE_THEN_READ.getStatements());
         Reply reply = createFailure(Resubmissions.RESULTS_NOT_RETAINED, 0);
         assertThat(Resubmissions.isValidError(interactive, reply, COMMIT_TIMESTAMP))
                 .isTrue();
@@ -61,7 +61,7 @@ class ResubmissionsTest {
 
     private static Reply createSuccess(long timestamp, long writtenRowCount, long readRowCount) {
         return new Reply(
-                List.of(StatementResult.ofRowCount(writtenRowCount), StatementResult.ofRowCount(readRowCount)),
+                List.of(ClientResult.ofRowCount(writtenRowCount), ClientResult.ofRowCount(readRowCount)),
                 null,
                 List.of(timestamp),
                 timestamp,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /** One connection, replaced by a connection to another host when it breaks. Confined to one thread at a time. */
-public final class Session implements AutoCloseable {
+public final class ClientSession implements AutoCloseable {
     private static final int FETCH_SIZE = 50_000;
     private static final int CONNECT_TIMEOUT_SECONDS = 3;
 
@@ -35,7 +35,7 @@ public final class Session implements AutoCloseable {
         void acceptRow(ResultSet row) throws SQLException;
     }
 
-    Session(
+    ClientSession(
             ClusterUrl url,
             int hostIndex,
             Duration socketTimeout,
@@ -91,7 +91,7 @@ public final class Session implements AutoCloseable {
     }
 
     /** Sends all statements of {@code sql} with one Sync, and returns one result per statement. */
-    public List<StatementResult> execute(Sql sql) throws SQLException {
+    public List<ClientResult> execute(Sql sql) throws SQLException {
         notices.clear();
         try (PreparedStatement statement = connectToAnyHost().prepareStatement(sql.text())) {
             bindParameters(statement, sql);
@@ -112,15 +112,15 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    private static List<StatementResult> readResults(Statement statement, boolean firstHasRows) throws SQLException {
-        List<StatementResult> results = new ArrayList<>();
+    private static List<ClientResult> readResults(Statement statement, boolean firstHasRows) throws SQLException {
+        List<ClientResult> results = new ArrayList<>();
         for (boolean hasRows = firstHasRows;
                 hasRows || statement.getLargeUpdateCount() >= 0;
                 hasRows = statement.getMoreResults()) {
             results.add(
                     hasRows
-                            ? StatementResult.readRows(statement.getResultSet())
-                            : StatementResult.ofRowCount(statement.getLargeUpdateCount()));
+                            ? ClientResult.readRows(statement.getResultSet())
+                            : ClientResult.ofRowCount(statement.getLargeUpdateCount()));
         }
         return results;
     }

@@ -4,7 +4,7 @@ import dev.tidemark.workload.client.Sql;
 import java.util.List;
 
 /** Statements that commit at one timestamp, or that read at one timestamp. */
-record Transaction(Type type, List<Sql> statements) {
+record PlannedTransaction(Type type, List<Sql> statements) {
     /** How a transaction ends within a pipeline. */
     enum Type {
         /** Commits together with the following read-dependent transaction, if there is one. */
@@ -13,7 +13,7 @@ record Transaction(Type type, List<Sql> statements) {
         READ_ONLY
     }
 
-    static Transaction of(Type type, Sql statement) {
-        return new Transaction(type, List.of(statement));
+    static PlannedTransaction of(Type type, Sql statement) {
+        return new PlannedTransaction(type, List.of(statement));
     }
 }

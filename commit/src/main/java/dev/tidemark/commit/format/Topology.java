@@ -1,4 +1,4 @@
-package dev.tidemark.commit.cluster;
+package dev.tidemark.commit.format;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.transport.NodeAddress;

@@ -3,9 +3,9 @@ package dev.tidemark.commit.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.cluster.ClusterState;
-import dev.tidemark.commit.cluster.Topology;
-import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.transport.NodeAddress;
@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A controller with a fake log, clock and nodes. Each step checks the invariants of placement. */
-final class SimulatedCluster implements ControlledLog, SequencerClock {
+final class SimulatedController implements ControlledLog, SequencerClock {
     static final Duration DOWN_TIMEOUT = Duration.ofSeconds(20);
     static final Duration HISTORY_RETENTION = Duration.ofSeconds(5);
     static final Duration OUTCOME_RETENTION = Duration.ofSeconds(30);
@@ -40,7 +40,7 @@ final class SimulatedCluster implements ControlledLog, SequencerClock {
     private long nowMillis;
 
     /** Creates {@code nodeCount} workers and gateways, of which the first {@code logCount} replicate the log. */
-    SimulatedCluster(int nodeCount, int logCount) {
+    SimulatedController(int nodeCount, int logCount) {
         controller = new ClusterController(
                 new ControlOptions(nodeCount, 0, 3, DOWN_TIMEOUT, HISTORY_RETENTION, OUTCOME_RETENTION), this, this);
         for (int id = 1; id <= nodeCount; id++) {

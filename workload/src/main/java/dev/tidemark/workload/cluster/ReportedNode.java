@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One node in the output of {@code tidemark cluster status --json}. */
-public record NodeStatus(
+public record ReportedNode(
         String id,
         @Nullable Long pid,
         List<String> roles,

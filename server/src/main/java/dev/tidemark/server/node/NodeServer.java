@@ -1,9 +1,9 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.commit.cluster.Topology;
-import dev.tidemark.commit.cluster.Topology.Role;
 import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.QueryExecutors;
 import dev.tidemark.dataflow.QueryResources;
@@ -38,8 +38,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One running node: the components of its roles, connected by one transport. */
-final class Node implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+final class NodeServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
     private static final Duration PID_FILE_TIMEOUT = Duration.ofSeconds(2);
 
     /** More loops shorten their queues, but each wakes more often and batches less. See journal/session-threads.md. */
@@ -57,7 +57,7 @@ final class Node implements AutoCloseable {
     private volatile long frontierLagMicros;
 
     /** Starts all roles without waiting for other nodes. After a failure the process must exit. */
-    Node(NodeConfig config) throws IOException {
+    NodeServer(NodeConfig config) throws IOException {
         this.config = config;
         if (config.pidFile() != null) {
             // Only the exit of the process releases this lock, so that whoever waits for it finds the ports unused.

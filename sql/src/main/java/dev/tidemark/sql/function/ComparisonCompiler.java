@@ -1,9 +1,13 @@
-package dev.tidemark.sql.expression;
+package dev.tidemark.sql.function;
 
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;

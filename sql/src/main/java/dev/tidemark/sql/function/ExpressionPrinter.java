@@ -1,11 +1,11 @@
-package dev.tidemark.sql.expression;
+package dev.tidemark.sql.function;
 
 import com.google.common.base.CharMatcher;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
-import dev.tidemark.sql.function.Casts;
-import dev.tidemark.sql.function.OperatorResolver;
-import dev.tidemark.sql.function.TypeCategory;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneOffset;

@@ -1,9 +1,11 @@
-package dev.tidemark.sql.expression;
+package dev.tidemark.sql.function;
 
 import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.core.WorkBudget;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.Expression;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Set;

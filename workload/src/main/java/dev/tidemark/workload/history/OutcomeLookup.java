@@ -3,7 +3,7 @@ package dev.tidemark.workload.history;
 import java.util.List;
 
 /** What a look-up says of one transaction. The timestamp and the row count are meaningful only if it has committed. */
-record Outcome(String status, long commitTimestamp, long rowCount) {
+record OutcomeLookup(String status, long commitTimestamp, long rowCount) {
     static final String COMMITTED = "committed";
     static final String NOT_COMMITTED = "not_committed";
     static final String UNKNOWN = "unknown";
@@ -16,10 +16,10 @@ record Outcome(String status, long commitTimestamp, long rowCount) {
         return status.equals(UNKNOWN);
     }
 
-    static List<Long> getCommitTimestamps(List<Outcome> outcomes) {
+    static List<Long> getCommitTimestamps(List<OutcomeLookup> outcomes) {
         return outcomes.stream()
-                .filter(Outcome::isCommitted)
-                .map(Outcome::commitTimestamp)
+                .filter(OutcomeLookup::isCommitted)
+                .map(OutcomeLookup::commitTimestamp)
                 .toList();
     }
 }

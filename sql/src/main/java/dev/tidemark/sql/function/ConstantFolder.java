@@ -1,4 +1,4 @@
-package dev.tidemark.sql.expression;
+package dev.tidemark.sql.function;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Jsonb;
@@ -6,19 +6,27 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Entropy;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.expression.Sleep;
+import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Simplifies one node whose children are already simplified. */
-final class ConstantFolder {
+/** Evaluates the constant parts of expressions. */
+public final class ConstantFolder {
     private static final int MAX_GROWTH_LENGTH = 1 << 10;
 
     private ConstantFolder() {}
 
-    static Expression foldNode(Expression node) {
+    /** Simplifies one node whose children are already simplified. */
+    private static Expression foldNode(Expression node) {
         return switch (node) {
             case Expression.Column _, Expression.Constant _, Expression.Parameter _, Expression.Raise _ -> node;
             case Expression.And and -> foldConnective(node, and.operands(), false, Expression.And::new);
@@ -72,7 +80,7 @@ final class ConstantFolder {
     }
 
     /** Evaluates a node that reads no column. */
-    static Expression evaluateNode(Expression node, StatementContext context) {
+    private static Expression evaluateNode(Expression node, StatementContext context) {
         if (node instanceof Expression.Parameter parameter) {
             return new Expression.Constant(context.parameters().get(parameter.index()), node.type());
         }
@@ -152,5 +160,16 @@ final class ConstantFolder {
 
     private static Expression retainType(Expression expression, SqlType type) {
         return expression.type().equals(type) ? expression : Intrinsics.createRelabeling(expression, type);
+    }
+
+    /** Replaces everything that depends on {@code context} by constants, and folds as {@link #foldConstants} does. */
+    public static Expression bindContext(Expression expression, StatementContext context) {
+        return Expressions.rewrite(
+                expression, node -> Intrinsics.readsContext(node) ? evaluateNode(node, context) : foldNode(node));
+    }
+
+    /** Evaluates constant subtrees. One that fails becomes a {@link Expression.Raise}, which fails only if a row reaches it. */
+    public static Expression foldConstants(Expression expression) {
+        return Expressions.rewrite(expression, ConstantFolder::foldNode);
     }
 }

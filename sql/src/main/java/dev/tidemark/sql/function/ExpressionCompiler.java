@@ -1,10 +1,14 @@
-package dev.tidemark.sql.expression;
+package dev.tidemark.sql.function;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.WorkBudget;
-import dev.tidemark.sql.function.FunctionRegistry;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.value.ValueFormats;
 import dev.tidemark.sql.value.ValueMeter;
 import java.time.ZoneOffset;

@@ -1,4 +1,4 @@
 package dev.tidemark.workload.client;
 
 /** One row of {@code tidemark.outcome(request_id)}. The timestamp and row count are meaningful only if committed. */
-public record Outcome(boolean committed, long commitTimestamp, long rowCount) {}
+public record RequestOutcome(boolean committed, long commitTimestamp, long rowCount) {}

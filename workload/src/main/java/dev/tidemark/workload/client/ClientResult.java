@@ -18,21 +18,21 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount rows changed by a write, or rows returned
  * @param rows the rows of a SELECT or RETURNING clause; every integral value is a {@code Long}
  */
-public record StatementResult(long rowCount, List<List<@Nullable Object>> rows) {
+public record ClientResult(long rowCount, List<List<@Nullable Object>> rows) {
     private static final int MAX_REPORTED_ROWS = 5;
 
     /** Creates the result of a statement that returns no rows. */
-    public static StatementResult ofRowCount(long rowCount) {
-        return new StatementResult(rowCount, List.of());
+    public static ClientResult ofRowCount(long rowCount) {
+        return new ClientResult(rowCount, List.of());
     }
 
     /** Reads all remaining rows of a result set. */
-    public static StatementResult readRows(ResultSet resultSet) throws SQLException {
+    public static ClientResult readRows(ResultSet resultSet) throws SQLException {
         List<List<@Nullable Object>> rows = new ArrayList<>();
         while (resultSet.next()) {
             rows.add(readRow(resultSet, 0));
         }
-        return new StatementResult(rows.size(), rows);
+        return new ClientResult(rows.size(), rows);
     }
 
     /** Reads the current row of a result set, without its first {@code skippedCount} columns. */
@@ -51,7 +51,7 @@ public record StatementResult(long rowCount, List<List<@Nullable Object>> rows) 
     }
 
     /** Compares the row count and the multiset of rows with {@code actual}, taking this result as the expected one. */
-    public Optional<String> describeDifference(StatementResult actual) {
+    public Optional<String> describeDifference(ClientResult actual) {
         if (equals(actual)) {
             return Optional.empty();
         }
