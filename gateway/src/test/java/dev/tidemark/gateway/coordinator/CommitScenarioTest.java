@@ -136,10 +136,12 @@ class CommitScenarioTest {
                         assertThat(report.statistics().scannedRowCount()).isEqualTo(50));
     }
 
-    @Test
-    void wrongChecksumOfOneWorkerPreventsTheCommit() {
+    /** The report comes either from the one replica that must verify a partition, or from another that answers in time. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void wrongChecksumPreventsTheCommit(boolean isRequiredReplica) {
         loadHolds();
-        cluster.reportWrongChecksums();
+        cluster.reportWrongChecksums(request -> (request.partition() != null) == isRequiredReplica);
         runToCompletion(() -> {
             assertThat(client.executeWrite("DELETE FROM holds").error().state()).isEqualTo(SqlState.DATA_CORRUPTED);
             assertThat(client.executeWrite("DELETE FROM holds WHERE id IN (1, 100, 200)")

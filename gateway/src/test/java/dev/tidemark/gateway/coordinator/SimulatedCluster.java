@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The real sequencer over a simulated log, workers and network. While faults are on, messages are delayed, lost or
@@ -61,7 +62,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private boolean wallClockFrozen;
     private long logDigest;
     private double shortPageProbability = 0.1;
-    private boolean reportsWrongChecksums;
+    private Predicate<WorkerProtocol.PrepareStage> hasWrongChecksum = _ -> false;
     private int encodedPageCount;
     private int outcomeReadCount;
     private int refillCount;
@@ -88,8 +89,8 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         workerDelayNanos = delayNanos;
     }
 
-    void reportWrongChecksums() {
-        reportsWrongChecksums = true;
+    void reportWrongChecksums(Predicate<WorkerProtocol.PrepareStage> selector) {
+        hasWrongChecksum = selector;
     }
 
     void setShortPageProbability(double probability) {
@@ -151,7 +152,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     @Override
     public <Q, R> CompletableFuture<R> call(
             NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
-        if (reportsWrongChecksums && request instanceof WorkerProtocol.PrepareStage && target.port() == 2) {
+        if (request instanceof WorkerProtocol.PrepareStage preparation && hasWrongChecksum.test(preparation)) {
             return CompletableFuture.failedFuture(new SqlException(SqlState.DATA_CORRUPTED, "wrong checksum"));
         }
         if (workerDelayNanos > 0) {
