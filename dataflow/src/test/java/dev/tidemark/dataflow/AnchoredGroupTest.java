@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 /** A few groups of an aggregate over a join equal their definition while the anchors, the facts and the stored copy change. */
 class AnchoredGroupTest {
-    private static final int SEED_COUNT = 400;
+    private static final int SEED_COUNT = 600;
     private static final int STEP_COUNT = 8;
     private static final List<Integer> TABLE_IDS = List.of(INDEXED, UNINDEXED, TestPlans.COMPOSITE);
 
@@ -76,8 +76,9 @@ class AnchoredGroupTest {
     }
 
     private static Plan drawDefinition(Random random) {
+        boolean isLeftJoin = random.nextInt(3) == 0;
         Plan join = TestPlans.createJoin(
-                Plan.JoinKind.INNER,
+                isLeftJoin ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER,
                 drawInput(random),
                 random.nextInt(3) == 0 ? 3 : 0,
                 drawInput(random),
@@ -89,7 +90,9 @@ class AnchoredGroupTest {
                 join,
                 keys,
                 List.of(
-                        createCall("count"),
+                        isLeftJoin && random.nextInt(4) > 0
+                                ? createCall("count", createColumn(4))
+                                : createCall("count"),
                         createCall(random.nextBoolean() ? "sum" : "max", createColumn(3 + random.nextInt(5)))));
     }
 

@@ -14,6 +14,7 @@ import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.dataflow.source.ViewProgress;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Intrinsics;
@@ -108,6 +109,25 @@ class ViewStorageTest {
                     .containsOnlyKeys(Row.of(1L, 1L, 1L, 1L, 1L, 9250L));
         }
         assertThat(database.getReturnedRowCount() - rowCountBefore).isLessThan(10);
+    }
+
+    @Test
+    void aggregateThatIgnoresUnmatchedRowsStoresTheInnerJoin() {
+        Plan join = TestPlans.createJoin(Plan.JoinKind.LEFT, createScan(INDEXED), 0, createScan(UNINDEXED), 1);
+        int id = views.createView(new Plan.Aggregate(
+                join,
+                List.of(createColumn(2)),
+                List.of(createCall("count", createColumn(4)), createCall("max", createColumn(7)))));
+        views.maintainCopies(() -> true, false);
+        database.beginTransaction();
+        database.upsertRow(INDEXED, Row.of(-1L, 0L, null, 0L));
+
+        assertThat(views.getView(id).listFragments())
+                .extracting(ViewFragment::local)
+                .containsExactly(true, false);
+        assertThat(queryRows(views.getView(id).plan()))
+                .hasSize(5)
+                .containsKeys(Row.of(null, 0L, null), Row.of(1L, 250L, 997L));
     }
 
     @Test

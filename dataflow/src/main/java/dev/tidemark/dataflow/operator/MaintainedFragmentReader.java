@@ -142,7 +142,7 @@ final class MaintainedFragmentReader {
     /** Returns at least the rows with {@code keys} from the corrections that the gateway's readers share, or null. */
     private @Nullable UpdateCursor openSharedRows(Execution execution, @Nullable List<Row> keys, long timestamp) {
         ReadSpec spec = copies.createTableSpec(keys, execution.getContext());
-        // No history hold covers the stored rows of a shared copy, so a long read must not use them.
+        // Any other read needs all corrections, and gains little from sharing them.
         CorrectedCopy shared = spec.condition() instanceof KeyCondition.Equal
                 ? execution
                         .getSource()

@@ -54,7 +54,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         services.queries().discardQueries(knownTimestamp);
         return new GatewayStatus(
                 services.instanceId(),
-                services.holds().stream().mapToLong(HistoryHold::getTimestamp).reduce(knownTimestamp, Math::min));
+                services.holds().stream().mapToLong(HistoryHold::getTimestamp).reduce(knownTimestamp, Math::min)
+                        - services.copies().getMaxAgeMicros());
     }
 
     @Override

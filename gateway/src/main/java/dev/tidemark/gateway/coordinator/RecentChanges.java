@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
@@ -205,7 +207,7 @@ final class RecentChanges {
             }
         }
 
-        /** Returns false if the changes are too many. While it runs, no other thread changes or replaces {@code extended}. */
+        /** Returns false if the changes are too many or no longer retained. While it runs, no other thread changes or replaces {@code extended}. */
         private boolean tryExtend(ChangeWindow extended, long endTimestamp, Reader reader) {
             List<ChangeWindow.Change> changes = new ArrayList<>();
             long byteCount = 0;
@@ -222,6 +224,11 @@ final class RecentChanges {
                         return false;
                     }
                 }
+            } catch (SqlException e) {
+                if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                    throw e;
+                }
+                return false;
             }
             changes.sort(Comparator.comparingLong(ChangeWindow.Change::timestamp));
             long previousBytes = extended.getSizeBytes();

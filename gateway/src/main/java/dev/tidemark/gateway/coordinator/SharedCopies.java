@@ -62,6 +62,11 @@ final class SharedCopies {
         return copy;
     }
 
+    /** Returns how long before its own timestamp a reader may read stored rows. */
+    long getMaxAgeMicros() {
+        return copies.isEmpty() ? 0 : MAX_AGE_MICROS;
+    }
+
     long getHitCount() {
         return hitCount.sum();
     }

@@ -106,6 +106,10 @@ final class FragmentPlanner {
     }
 
     private Plan storeAggregate(Plan.Aggregate aggregate, boolean requiresTable) {
+        Plan parts = requiresTable ? null : LeftJoinAggregates.split(aggregate, part -> storeAggregate(part, false));
+        if (parts != null) {
+            return parts;
+        }
         Plan.Aggregate split =
                 new Plan.Aggregate(splitInput(aggregate.input()), aggregate.keys(), aggregate.aggregates());
         return ExtremeLookups.listExtremes(split).isEmpty()

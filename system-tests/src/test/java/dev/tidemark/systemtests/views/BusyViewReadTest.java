@@ -60,6 +60,7 @@ class BusyViewReadTest extends ThreeNodeFixture {
                 "SELECT depot, sum(weight) AS total FROM @ p GROUP BY 1",
                 "SELECT depot, 1000 * max(weight) + min(weight) AS total FROM @ p GROUP BY 1",
                 "SELECT t.depot, sum(weight) + max(weight) AS total FROM @ p JOIN trucks t ON t.id = p.truck GROUP BY 1",
+                "SELECT t.depot, sum(weight) + count(p.id) AS total FROM trucks t LEFT JOIN @ p ON t.id = p.truck GROUP BY 1",
                 "SELECT t.depot, sum(weight * fee) + count(*) AS total FROM trucks t LEFT JOIN @ p ON t.id = p.truck GROUP BY 1"
             })
     void readsEqualTheDefinition(String definition) throws Exception {
