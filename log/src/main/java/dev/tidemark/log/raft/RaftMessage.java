@@ -29,8 +29,8 @@ import java.util.stream.Stream;
 record RaftMessage(Kind kind, Bytes body) {
     static final Endpoint<RaftMessage, RaftMessage> ENDPOINT =
             Endpoint.of("log.raft", Lane.CONTROL, RaftMessage.class, RaftMessage.class);
-    static final Endpoint<RaftMessage, RaftMessage> REPLICATION_ENDPOINT = ENDPOINT.withLane(Lane.REPLICATION);
-    static final Endpoint<RaftMessage, RaftMessage> COMPRESSED_ENDPOINT = REPLICATION_ENDPOINT.withCompression();
+    static final Endpoint<RaftMessage, RaftMessage> REPLICATION_ENDPOINT =
+            ENDPOINT.withLane(Lane.REPLICATION).withCompression();
 
     enum Kind {
         APPEND_REQUEST(AppendEntriesRequest.getDefaultInstance()),

@@ -34,12 +34,6 @@ final class RaftRpcClient implements RpcClient {
     /** Outlasts the longest candidacy, which {@link RaftTimers} ends. */
     private static final long VOTE_TIMEOUT_MILLIS = 5000;
 
-    /**
-     * Entries are compressed only while a follower has more than this outstanding. Every commit waits for the compression, so it
-     * pays only if the network is the slower of the two; see journal/separate-machines.md.
-     */
-    private static final long COMPRESSION_THRESHOLD_BYTES = 1 << 20;
-
     private final Transport transport;
     private final RejoinGate gate;
     private final LeaderMonitor leaderMonitor;
@@ -94,11 +88,7 @@ final class RaftRpcClient implements RpcClient {
                 endpoint, key -> new Peer(RaftConversions.toAddress(key.toString()), new AtomicLong()));
         RaftMessage message = RaftMessage.encodeMessage((Message) request);
         int sizeBytes = message.body().getLength();
-        long inFlightBytes = peer.inFlightBytes().addAndGet(sizeBytes);
-        long transferMillis = inFlightBytes / MIN_BYTES_PER_MILLISECOND;
-        var replicationEndpoint = inFlightBytes > COMPRESSION_THRESHOLD_BYTES
-                ? RaftMessage.COMPRESSED_ENDPOINT
-                : RaftMessage.REPLICATION_ENDPOINT;
+        long transferMillis = peer.inFlightBytes().addAndGet(sizeBytes) / MIN_BYTES_PER_MILLISECOND;
         long effectiveTimeoutMillis = isReplication
                 ? timeoutMillis + transferMillis
                 : request instanceof RequestVoteRequest ? VOTE_TIMEOUT_MILLIS : RaftNodeOptions.ELECTION_TIMEOUT_MILLIS;
@@ -106,7 +96,7 @@ final class RaftRpcClient implements RpcClient {
         transport
                 .call(
                         peer.address(),
-                        isReplication ? replicationEndpoint : RaftMessage.ENDPOINT,
+                        isReplication ? RaftMessage.REPLICATION_ENDPOINT : RaftMessage.ENDPOINT,
                         message,
                         effectiveTimeoutMillis)
                 .whenComplete((response, failure) -> {
