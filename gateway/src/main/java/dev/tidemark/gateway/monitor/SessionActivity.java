@@ -191,6 +191,12 @@ public final class SessionActivity {
         connection.closeAfterTimeout();
     }
 
+    /** Returns whether a statement that failed with {@code errorState} was cancelled by {@link #terminate}. */
+    public boolean isTerminatedWith(SqlState errorState) {
+        SqlError reason = terminationReason;
+        return reason != null && reason.state() == errorState;
+    }
+
     public void checkNotTerminated() {
         SqlError reason = terminationReason;
         if (reason != null) {

@@ -157,6 +157,9 @@ final class Session implements AutoCloseable {
     private void sendError(SqlError failure, boolean endsPipeline) {
         SqlError error = UniqueViolations.addTableName(
                 machine.handleError(failure), services.coordinator().getCatalog());
+        if (activity.isTerminatedWith(error.state())) {
+            throw new ConnectionClosedException(error);
+        }
         store.closeUnsuspendedPortals();
         if (!machine.isInTransactionBlock()) {
             store.endTransaction(false);
