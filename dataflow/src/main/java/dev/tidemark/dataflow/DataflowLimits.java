@@ -23,8 +23,16 @@ public record DataflowLimits(
         int topRowsSlack,
         long maxViewLagRowCount,
         long sortRunBytes) {
-    /** The limits of work that its caller keeps small, such as a fold. It is counted in no pool, and never waits. */
+    private static final long MAX_SORT_RUN_BYTES = 64 << 20;
+ private static final int SORT_RUNS_IN_MEMORY = 4;
+
+/** The limits of work that its caller keeps small, such as a fold. It is counted in no pool, and never waits. */
     public static final DataflowLimits DEFAULT = create(MemoryContext.UNTRACKED, QueryExecutors.INLINE, 128 << 20);
+
+    /** Returns what a join input or the groups of an aggregate may fill before they spill. Large heaps do not enlarge sort runs. */
+    public long getOperatorBytes() {
+        return sortRunBytes < MAX_SORT_RUN_BYTES ? SORT_RUNS_IN_MEMORY * sortRunBytes : maxStatementBytes / 2;
+    }
 
     public DataflowLimits withMemory(MemoryContext newMemory) {
         return new DataflowLimits(
@@ -66,6 +74,6 @@ public record DataflowLimits(
                 joinRowCount,
                 16,
                 20_000,
-                Math.min(64L << 20, poolBytes / 13));
+                Math.min(MAX_SORT_RUN_BYTES, poolBytes / 13));
     }
 }

@@ -31,9 +31,6 @@ public final class Execution implements AutoCloseable {
     /** The root execution reports to its {@link MemoryContext} once it has changed by this much. */
     private static final long POOL_GRANULARITY_BYTES = 1 << 14;
 
-    /** An operator may fill the memory of this many sort runs before it spills. */
-    private static final int SORT_RUNS_IN_MEMORY = 4;
-
     /** When memory is scarce, an operator spills once it holds the memory of a sort run divided by this. */
     private static final int SCARCE_MEMORY_DIVISOR = 4;
 
@@ -140,10 +137,17 @@ public final class Execution implements AutoCloseable {
 
     /** Returns whether the operator that has this execution as its memory account should move its state to disk. */
     boolean shouldSpill() {
-        return reservedBytes > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR
-                && (reservedBytes > SORT_RUNS_IN_MEMORY * limits.sortRunBytes()
-                        || getRoot().reservedBytes > limits.maxStatementBytes() / 2
-                        || limits.memory().isScarce());
+        return reservedBytes > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR && (getBytesUntilSpill() < 0 || limits.memory().isScarce());
+    }
+
+    /** Returns how much more the operator may hold unless memory is scarce. */
+    long getBytesUntilSpill() {
+        return Math.min(limits.getOperatorBytes() - reservedBytes, limits.maxStatementBytes() / 2 - getRoot().reservedBytes);
+    }
+
+    /** Returns whether an operator of {@code byteCount} bytes should spill because memory is scarce. Any thread may call it. */
+    boolean isScarceAt(long byteCount) {
+        return byteCount > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR && limits.memory().isScarce();
     }
 
     private Execution getRoot() {

@@ -44,7 +44,7 @@ abstract class GroupingOperator<G> implements Operator {
     private final List<Integer> groupColumns;
 
     /** The resident groups of a live dataflow, and their memory account. */
-    private final Map<Bytes, G> groups = new HashMap<>();
+    private Map<Bytes, G> groups = new HashMap<>();
 
     private final Execution groupMemory;
 
@@ -75,9 +75,15 @@ abstract class GroupingOperator<G> implements Operator {
         return false;
     }
 
+    /** Returns whether {@link #addRow} uses no memory account, so that any thread may call it under the monitor of the group. */
+    boolean hasFixedSizeGroups() {
+        return false;
+    }
+
     @Override
     public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
-        return new Load().open(source.loadRows(keys, timestamp));
+        Load load = new Load();
+        return load.open(source.loadRows(keys, timestamp, load::shareGroups));
     }
 
     @Override
@@ -114,7 +120,7 @@ abstract class GroupingOperator<G> implements Operator {
         });
     }
 
-    private Bytes encodeKey(Row row) {
+    Bytes encodeKey(Row row) {
         return groupColumns.isEmpty() ? Bytes.EMPTY : KeyCodec.encodeColumns(row, groupColumns);
     }
 
@@ -198,19 +204,17 @@ abstract class GroupingOperator<G> implements Operator {
 
         /** Takes an update whose group is not resident, or returns false if the group may become resident. */
         boolean tryAdd(Bytes key, Update update) {
-            if (sort == null) {
-                if (spilledRows == null && !residentMemory.shouldSpill()) {
-                    return false;
-                }
-                sort = resources.createSort(groupColumns);
-            }
+ if (!hasStarted() && !residentMemory.shouldSpill()) { return false; }
+ add(key, update);
+ return true; }
+
+ boolean hasStarted() { return sort != null || spilledRows != null; }
+
+ void add(Bytes key, Update update) { sort = sort == null ? resources.createSort(groupColumns) : sort;
             sort.add(update);
             if (execution.isLive()) {
                 spilledRows = spilledRows == null ? execution.createStore() : spilledRows;
-                spilledRows.add(key, update.row(), update.diff());
-            }
-            return true;
-        }
+                spilledRows.add(key, update.row(), update.diff()); } }
 
         /** Returns the results of {@code function}, which gets a memory account that lasts for one group. */
         UpdateCursor openOutput(BiFunction<SpilledGroup, Execution, List<Update>> function) {
@@ -251,7 +255,7 @@ abstract class GroupingOperator<G> implements Operator {
 
     /** One load. Its groups are disjoint from those of other loads, so a dataflow that does not advance forgets them. */
     private final class Load {
-        private final Map<Bytes, G> loaded = new LinkedHashMap<>();
+        private Map<Bytes, G> loaded = new LinkedHashMap<>(); private @Nullable SharedGroups<G> shared;
         private final Execution memory = execution.isLive() ? groupMemory : execution.createChild(false);
         private final Overflow overflow = new Overflow(memory);
 
@@ -262,11 +266,25 @@ abstract class GroupingOperator<G> implements Operator {
             return Cursors.concatenate(List.of(
                     consumeInput(input, this::addOrSpill),
                     Cursors.withCloseAction(
-                            emitLazily(loaded.values(), GroupingOperator.this::computeOutput), this::releaseGroups),
+                            emitLazily(this::iterateGroups, GroupingOperator.this::computeOutput), this::releaseGroups),
                     overflow.openOutput(GroupingOperator.this::computeSpilledOutput)));
         }
 
-        private void addOrSpill(Bytes key, Update update) {
+        @Nullable SharedGroups<G> shareGroups() {
+ if (hasFixedSizeGroups() && !overflow.hasStarted()) {
+   shared = new SharedGroups<>(GroupingOperator.this, loaded, memory);
+   loaded = shared.getGroups();
+ }
+ return shared;
+ }
+
+ private Iterator<G> iterateGroups() {
+   if (shared != null) { shared.finishLoad(); }
+   return loaded.values().iterator();
+ }
+
+ private void addOrSpill(Bytes key, Update update) {
+ if (shared != null) { shared.addAll(List.of(update)).forEach(rejected -> overflow.add(key, rejected)); return; }
             G group = loaded.get(key);
             if (group != null || !overflow.tryAdd(key, update)) {
                 addRow(
@@ -278,12 +296,8 @@ abstract class GroupingOperator<G> implements Operator {
         }
 
         private void releaseGroups() {
-            if (execution.isLive()) {
-                groups.putAll(loaded);
-            } else {
-                memory.close();
-            }
-            loaded.clear();
+            if (shared != null) { shared.close(); }
+ if (!execution.isLive()) { memory.close(); } else if (groups.isEmpty()) { groups = loaded; } else { groups.putAll(loaded); } loaded = Map.of();
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.core.Update;
+import java.util.function.Supplier;
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
@@ -18,6 +20,20 @@ public interface Operator {
      * @param keys values of the node's key columns, possibly repeated, none of which was loaded before; or null, once, for all rows
      */
     UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp);
+
+    /**
+     * As {@link #loadRows(List, long)}. A load that turns out large enough for helper threads first asks {@code sinks} where those
+     * may put their rows, which the cursor then omits.
+     */
+    default UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) {
+        return loadRows(keys, timestamp);
+    }
+
+    /** Consumes rows on any thread. */
+    interface ConcurrentSink {
+        /** Returns those of {@code updates} that it leaves to the thread of the statement. */
+        List<Update> addAll(List<Update> updates);
+    }
 
     /** Returns the changes of the tracked rows. They need not be consolidated. */
     UpdateCursor advance(long afterTimestamp, long timestamp);

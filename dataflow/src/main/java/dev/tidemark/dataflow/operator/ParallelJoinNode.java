@@ -1,5 +1,8 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.Optional;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.Row;
@@ -27,21 +30,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the additive rows of a large indexed join on several threads.
+ * Computes a large indexed join on several threads.
  *
  * <p>The statement's thread starts alone. Once the scan that drives the joins proves large, helper threads each run a copy
- * of {@code input} on the batches that they take from that scan, and accumulate their output. The result is the same,
+ * of {@code input} on the batches that they take from that scan, and accumulate their output or add it to the groups of the aggregate. The result is the same,
  * because {@code input} is linear in the scan.
  *
  * <p>A dataflow that advances, such as that of a write, first tries an ordinary load, which lets the sequencer fold a small one. If that
  * yields many rows, it starts again as a query does, and from then on advances by index look-ups, because no thread keeps its state.
  *
- * @param input its first read must be the driving scan, and its output must be additive rows with a count of 1
- * @param accumulation sums the rows of {@code input} that have equal keys
+ * @param input its first read must be the driving scan
+ * @param accumulation present if {@code input} yields additive rows with a count of 1. It sums those that have equal keys.
  * @param isResumable whether {@code input} can advance without state
  */
-record ParallelJoinNode(Node input, Accumulation accumulation, boolean isResumable) implements Node {
-    private static final int MAX_HELPER_COUNT = 5;
+record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean isResumable) implements Node {
+    private static final int MAX_HELPER_COUNT = 8;
 
     private static final long POLL_INTERVAL_MILLIS = 50;
 
@@ -69,14 +72,16 @@ record ParallelJoinNode(Node input, Accumulation accumulation, boolean isResumab
         if (execution.isLive() && isResumable) {
             return new LiveOperator(execution);
         }
-        if (!execution.readsCommittedSnapshot() || !execution.getSource().isThreadSafe()) {
+        // The rows of a query keep their order.
+ if (accumulation == null || !execution.readsCommittedSnapshot() || !execution.getSource().isThreadSafe()) {
             return input.start(execution);
         }
         return new Operator() {
             @Override
-            public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
-                return new ParallelLoad(execution, accumulation, timestamp);
-            }
+            public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) { return loadRows(keys, timestamp, () -> null); }
+
+ @Override
+ public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) { return new ParallelLoad(execution, accumulation, timestamp, sinks); }
 
             @Override
             public UpdateCursor advance(long afterTimestamp, long timestamp) {
@@ -102,8 +107,13 @@ record ParallelJoinNode(Node input, Accumulation accumulation, boolean isResumab
         }
 
         @Override
-        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
-            UpdateCursor rows = operator.loadRows(keys, timestamp);
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) { return loadRows(keys, timestamp, () -> null); }
+
+ @Override
+ public void resume() { operator.resume(); }
+
+ @Override
+ public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) { UpdateCursor rows = operator.loadRows(keys, timestamp);
             DataSource sharedSource = execution.getSource().openViewSource(timestamp);
             if (sharedSource == null || !sharedSource.isThreadSafe()) {
                 return rows;
@@ -112,7 +122,7 @@ record ParallelJoinNode(Node input, Accumulation accumulation, boolean isResumab
                     rows,
                     () -> execution.tryCollect(rows, getSerialRowCount(execution)) instanceof List<Update> fewRows
                             ? UpdateCursor.of(fewRows)
-                            : restartInParallel(sharedSource, timestamp));
+                            : restartInParallel(sharedSource, timestamp, sinks));
         }
 
         @Override
@@ -120,14 +130,14 @@ record ParallelJoinNode(Node input, Accumulation accumulation, boolean isResumab
             return operator.advance(afterTimestamp, timestamp);
         }
 
-        private UpdateCursor restartInParallel(DataSource sharedSource, long timestamp) {
+        private UpdateCursor restartInParallel(DataSource sharedSource, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) {
             firstAttempt.close();
             operator = input.start(execution);
             operator.resume();
             Execution load = execution.createChild(false, sharedSource);
             // Any value may become an extreme when others are retracted.
-            Accumulation retractable = new Accumulation(null, accumulation.keys(), accumulation.sums());
-            return Cursors.withCloseAction(new ParallelLoad(load, retractable, timestamp), load::close);
+            Accumulation retractable = accumulation == null ? null : new Accumulation(null, accumulation.keys(), accumulation.sums());
+            return Cursors.withCloseAction(new ParallelLoad(load, retractable, timestamp, sinks), load::close);
         }
     }
 
@@ -147,7 +157,7 @@ record ParallelJoinNode(Node input, Accumulation accumulation, boolean isResumab
 
     private final class ParallelLoad implements UpdateCursor {
         private final Execution execution;
-        private final Accumulation partialSums;
+        private final @Nullable Accumulation partialSums; private final Supplier<Optional<Operator.ConcurrentSink>> sink;
         private final long timestamp;
         private final SharedScanSource.SharedScan scan = new SharedScanSource.SharedScan();
         private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>(MAX_HELPER_COUNT);
@@ -156,7 +166,7 @@ record ParallelJoinNode(Node input, Accumulation accumulation, boolean isResumab
         private int runningHelperCount;
         private volatile boolean closed;
 
-        ParallelLoad(Execution execution, Accumulation partialSums, long timestamp) {
+        ParallelLoad(Execution execution, @Nullable Accumulation partialSums, long timestamp, Supplier<Operator.@Nullable ConcurrentSink> sinks) { sink = Suppliers.memoize(() -> Optional.ofNullable(sinks.get()));
             this.partialSums = partialSums;
             this.execution = execution;
             this.timestamp = timestamp;
@@ -207,50 +217,65 @@ record ParallelJoinNode(Node input, Accumulation accumulation, boolean isResumab
             return batch == null ? List.of() : batch;
         }
 
-        private boolean tryStartHelper() {
-            try {
+        private boolean tryStartHelper() { Operator.ConcurrentSink target = sink.get().orElse(updates -> updates); try {
                 execution
                         .getLimits()
                         .executors()
                         .joinHelpers()
-                        .execute(() -> execution.getLimits().memory().run(this::runHelper));
+                        .execute(() -> execution.getLimits().memory().run(() -> runHelper(target)));
                 return true;
             } catch (RejectedExecutionException _) {
                 return false;
             }
         }
 
-        private void runHelper() {
+        private void runHelper(Operator.ConcurrentSink target) {
             Message lastMessage = new Finished();
             try (Execution helper = execution.createSibling(createSource(), MAX_HELPER_COUNT);
                     UpdateCursor rows = input.start(helper).loadRows(null, timestamp)) {
-                accumulateRows(rows);
+                if (partialSums == null || accumulateRows(rows, partialSums, target)) {
+ for (List<Update> batch; !closed && (batch = rows.next()) != null; ) { passRows(batch, target); } }
             } catch (RuntimeException | Error e) {
                 lastMessage = new Failed(e);
             }
             sendMessage(lastMessage);
         }
 
-        private void accumulateRows(UpdateCursor rows) {
-            Accumulator accumulator = new Accumulator(partialSums);
-            int width = accumulation.keys().size() + 1 + accumulation.sums().size();
+        /** Returns true if it stopped early, because there are so many groups that hardly any rows merge. */
+        private boolean accumulateRows(UpdateCursor rows, Accumulation sums, Operator.ConcurrentSink target) {
+            Accumulator accumulator = new Accumulator(sums);
+            int width = sums.keys().size() + 1 + sums.sums().size();
+            long rowCount = 0;
             for (List<Update> batch; !closed && (batch = rows.next()) != null; ) {
-                List<Update> output = new ArrayList<>();
+                List<Update> errors = new ArrayList<>(0);
                 for (Update update : batch) {
                     if (ErrorRows.isError(update.row(), width)) {
-                        output.add(update);
+                        errors.add(update);
                     } else {
                         accumulator.add(update.row(), update.diff());
                     }
                 }
+                passRows(errors, target);
+                rowCount += batch.size();
                 if (accumulator.isFull()) {
-                    output.addAll(accumulator.drain());
-                }
-                if (!output.isEmpty()) {
-                    sendMessage(new Batch(output));
+                    boolean mergesFewRows = rowCount < 2L * accumulator.getGroupCount();
+                    passRows(accumulator.drain(), target);
+                    if (mergesFewRows) {
+                        return true;
+                    }
+                    rowCount = 0;
                 }
             }
-            sendMessage(new Batch(accumulator.drain()));
+            passRows(accumulator.drain(), target);
+            return false;
+        }
+
+        private void passRows(List<Update> updates, Operator.ConcurrentSink target) {
+            List<Update> rest = target.addAll(updates);
+            if (!rest.isEmpty()) {
+                // A cursor may reuse its list for the next batch.
+                sendMessage(new Batch(List.copyOf(rest)));
+            }
         }
 
         /** Blocks while the queue is full, and drops the message once the load is closed. */

@@ -64,7 +64,9 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
         }
 
         @Override
-        boolean hasImplicitGroup() {
+ boolean hasFixedSizeGroups() { return usages.stream().noneMatch(ValueUsage::needsAnyValue); }
+
+ @Override boolean hasImplicitGroup() {
             return layout.groupWidth() == 0;
         }
 
