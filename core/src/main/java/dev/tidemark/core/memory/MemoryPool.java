@@ -74,7 +74,6 @@ public final class MemoryPool {
     private final NavigableSet<Waiter> waiters = new ConcurrentSkipListSet<>(
             Comparator.<Waiter>comparingLong(waiter -> waiter.age).thenComparingLong(waiter -> waiter.id));
 
-    /** When a waiter last got its memory. Waits time out only while the queue does not advance. */
     private volatile long lastGrantNanos = System.nanoTime();
 
     private record Priority(Client holder, long renewalNanos) {}
@@ -112,6 +111,11 @@ public final class MemoryPool {
 
     public int getWaiterCount() {
         return waiterCount.get();
+    }
+
+    /** Returns the {@link System#nanoTime} at which a waiter last got its memory. */
+    public long getLastGrantNanos() {
+        return lastGrantNanos;
     }
 
     public long getRefusalCount() {

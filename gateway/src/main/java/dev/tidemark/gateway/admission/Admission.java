@@ -52,13 +52,13 @@ public record Admission(
         meters.gauge("tidemark.gateway.admission.waiting", tags, memory, MemoryPool::getWaiterCount);
         meters.more().counter("tidemark.gateway.admission.refusals", tags, memory, MemoryPool::getRefusalCount);
         return new Admission(
-                new CapacityPool("concurrent point statements", maxStatementCount, maxWaitMillis, true, meters),
-                new CapacityPool("concurrent statements", maxStatementCount, largeWaitMillis, false, meters),
-                new CapacityPool("concurrent scans", scanCount, largeWaitMillis, false, meters),
-                new CapacityPool("open large results", scanCount, maxWaitMillis, false, meters),
+                new CapacityPool("concurrent point statements", maxStatementCount, maxWaitMillis, null, meters),
+                new CapacityPool("concurrent statements", maxStatementCount, largeWaitMillis, memory, meters),
+                new CapacityPool("concurrent scans", scanCount, largeWaitMillis, memory, meters),
+                new CapacityPool("open large results", scanCount, maxWaitMillis, memory, meters),
                 new CapacityPool(
-                        "concurrent queries without tables", MAX_TABLE_FREE_QUERIES, maxWaitMillis, true, meters),
-                new CapacityPool("concurrent streams", MAX_RUNNING_STREAMS, maxWaitMillis, false, meters),
+                        "concurrent queries without tables", MAX_TABLE_FREE_QUERIES, maxWaitMillis, null, meters),
+                new CapacityPool("concurrent streams", MAX_RUNNING_STREAMS, maxWaitMillis, memory, meters),
                 memory,
                 maxWaitMillis);
     }

@@ -4,6 +4,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryPool;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A bounded resource of one gateway, granted in arrival order. Any thread may call it. */
 public final class CapacityPool {
@@ -23,16 +25,19 @@ public final class CapacityPool {
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private final AtomicInteger pendingGrantCount = new AtomicInteger();
     private final Counter refusals;
-    private final boolean isForSmallStatements;
+    private final @Nullable MemoryPool memory;
     private volatile long lastGrantNanos = System.nanoTime();
 
     /** {@code granted} completes with true if the units were taken for the waiter, and with false if it gave up. */
     private record Waiter(int count, CompletableFuture<Boolean> granted) {}
 
-    /** @param isForSmallStatements whether {@code maxWaitMillis} bounds a whole wait. Otherwise it starts again whenever the queue advances. */
+    /**
+     * @param memory absent in a pool for small statements, where {@code maxWaitMillis} bounds a whole wait. Otherwise the timeout starts again
+     *     whenever this queue advances, or that of {@code memory}, in which the holders of the units may be.
+     */
     public CapacityPool(
-            String resourceName, int capacity, long maxWaitMillis, boolean isForSmallStatements, MeterRegistry meters) {
-        this.isForSmallStatements = isForSmallStatements;
+            String resourceName, int capacity, long maxWaitMillis, @Nullable MemoryPool memory, MeterRegistry meters) {
+        this.memory = memory;
         this.resourceName = resourceName;
         this.capacity = capacity;
         this.maxWaitMillis = maxWaitMillis;
@@ -51,7 +56,7 @@ public final class CapacityPool {
     }
 
     boolean isForSmallStatements() {
-        return isForSmallStatements;
+        return memory == null;
     }
 
     boolean hasWaiters() {
@@ -108,9 +113,12 @@ public final class CapacityPool {
     }
 
     private long getExtensionMillis() {
-        return isForSmallStatements
+        long nowNanos = System.nanoTime();
+        return memory == null
                 ? 0
-                : maxWaitMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastGrantNanos);
+                : maxWaitMillis
+                        - TimeUnit.NANOSECONDS.toMillis(
+                                Math.min(nowNanos - lastGrantNanos, nowNanos - memory.getLastGrantNanos()));
     }
 
     /** One thread grants on behalf of all callers. With a lock they would form a convoy, each waiting to be rescheduled. */

@@ -23,7 +23,7 @@ class CapacityPoolTest {
     /** A lost wake-up would time out a waiter that is not cancelled, and a lost unit would fail the last acquisition. */
     @Test
     void neitherExceedsNorLosesCapacityUnderCancellation() {
-        CapacityPool pool = new CapacityPool("units", CAPACITY, 30_000, true, new SimpleMeterRegistry());
+        CapacityPool pool = new CapacityPool("units", CAPACITY, 30_000, null, new SimpleMeterRegistry());
         AtomicInteger usedCount = new AtomicInteger();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<CompletableFuture<Void>> users = IntStream.range(0, 64)
