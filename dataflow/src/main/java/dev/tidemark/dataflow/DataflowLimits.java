@@ -24,9 +24,9 @@ public record DataflowLimits(
         long maxViewLagRowCount,
         long sortRunBytes) {
     private static final long MAX_SORT_RUN_BYTES = 64 << 20;
- private static final int SORT_RUNS_IN_MEMORY = 4;
+    private static final int SORT_RUNS_IN_MEMORY = 4;
 
-/** The limits of work that its caller keeps small, such as a fold. It is counted in no pool, and never waits. */
+    /** The limits of work that its caller keeps small, such as a fold. It is counted in no pool, and never waits. */
     public static final DataflowLimits DEFAULT = create(MemoryContext.UNTRACKED, QueryExecutors.INLINE, 128 << 20);
 
     /** Returns what a join input or the groups of an aggregate may fill before they spill. Large heaps do not enlarge sort runs. */

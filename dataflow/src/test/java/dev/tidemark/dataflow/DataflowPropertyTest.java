@@ -39,7 +39,9 @@ class DataflowPropertyTest {
             database.setLimits(generator.generateLimits());
             generator.writeRows(database, 60, (_, _) -> false);
             plan = planSource.apply(generator);
-            compiled = DataflowPlan.compile(plan, TestPlans.CATALOG);
+            compiled = seed % 2 == 0
+                    ? DataflowPlan.compileWrite(plan, TestPlans.CATALOG)
+                    : DataflowPlan.compile(plan, TestPlans.CATALOG);
         }
 
         void commitTwoTransactions() {

@@ -22,11 +22,14 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.Plan;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The helper threads of a large join: their share of the result, their failures and their resources. */
@@ -46,6 +49,18 @@ class ParallelJoinTest {
     void helpersContributeToTheResult() {
         assertThat(TestPlans.queryRows(PLAN, createDatabase(() -> {})))
                 .containsOnlyKeys(Row.of(ROW_COUNT, ROW_COUNT * (ROW_COUNT - 1), 2 * (ROW_COUNT - 1)));
+        assertHelpersStop();
+    }
+
+    /** The groups take several times the memory of the operator, so some are resident and the others spill. */
+    @Test
+    void groupsThatHelpersShareAreComplete() {
+        Plan plan = new Plan.Aggregate(
+                ((Plan.Aggregate) PLAN).input(), List.of(createColumn(5)), List.of(createCall("sum", createColumn(0))));
+        assertThat(TestPlans.queryRows(plan, createDatabase(() -> {})))
+                .isEqualTo(LongStream.range(0, ROW_COUNT)
+                        .boxed()
+                        .collect(Collectors.toMap(id -> Row.of(2 * id, id), _ -> 1L)));
         assertHelpersStop();
     }
 
@@ -77,7 +92,8 @@ class ParallelJoinTest {
             @Override
             public synchronized UpdateCursor read(ReadSpec spec, long timestamp) {
                 if (spec.tableId() == UNINDEXED) {
-                    List<Update> rows = Lists.transform(listRows(UNINDEXED, timestamp), row -> new Update(row, 1));
+                    List<Update> rows = new ArrayList<>();
+                    super.read(spec, timestamp).drain(rows::add);
                     return Cursors.concatenate(Lists.transform(Lists.partition(rows, 200), UpdateCursor::of));
                 }
                 if (Thread.currentThread() != statementThread) {

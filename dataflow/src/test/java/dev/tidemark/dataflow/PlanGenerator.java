@@ -160,7 +160,10 @@ public final class PlanGenerator {
                     choose(List.of(Plan.JoinKind.INNER, Plan.JoinKind.LEFT, Plan.JoinKind.SEMI, Plan.JoinKind.ANTI));
             plan = TestPlans.createJoin(kind, plan, random.nextInt(plan.types().size()), generateScan(), 0);
         }
-        return generateAggregate(plan, plan.types().size());
+        plan = random.nextInt(3) == 0 ? generateProjection(plan, plan.types().size()) : plan;
+        return random.nextInt(4) == 0
+                ? plan
+                : generateAggregate(plan, plan.types().size());
     }
 
     private Plan generateValues() {

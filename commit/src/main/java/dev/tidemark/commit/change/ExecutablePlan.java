@@ -42,7 +42,9 @@ public final class ExecutablePlan {
 
     private ExecutablePlan(StatementPlan plan, Catalog catalog) {
         this.plan = plan;
-        dataflow = DataflowPlan.compile(plan.source(), catalog);
+        dataflow = plan instanceof StatementPlan.Write
+                ? DataflowPlan.compileWrite(plan.source(), catalog)
+                : DataflowPlan.compile(plan.source(), catalog);
         targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
         readsTables = Plans.readsTables(plan.source());
         settingNames = Plans.collectSettings(plan.source());

@@ -25,9 +25,10 @@ public final class DataflowPlan {
     private final boolean stateless;
     private final boolean indexed;
 
-    private DataflowPlan(Plan plan, Catalog catalog) {
+    private DataflowPlan(Plan plan, Catalog catalog, boolean isWrite) {
         PhysicalPlanner.Result physical = new PhysicalPlanner(catalog).planStatement(plan);
-        this.root = new NodeCompiler(catalog).compile(physical.root());
+        Node node = new NodeCompiler(catalog).compile(physical.root());
+        this.root = isWrite && physical.parallelWrite() ? new ParallelJoinNode(node, null, true) : node;
         this.width = plan.types().size();
         this.linear = physical.linear();
         this.stateless = physical.stateless();
@@ -35,7 +36,12 @@ public final class DataflowPlan {
     }
 
     public static DataflowPlan compile(Plan plan, Catalog catalog) {
-        return new DataflowPlan(plan, catalog);
+        return new DataflowPlan(plan, catalog, false);
+    }
+
+    /** As {@link #compile}, for the source of a write, whose rows may arrive in any order and are consumed without delay. */
+    public static DataflowPlan compileWrite(Plan plan, Catalog catalog) {
+        return new DataflowPlan(plan, catalog, true);
     }
 
     public Dataflow start(Environment environment, Mode mode) {

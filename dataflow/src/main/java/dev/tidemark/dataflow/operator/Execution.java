@@ -137,17 +137,20 @@ public final class Execution implements AutoCloseable {
 
     /** Returns whether the operator that has this execution as its memory account should move its state to disk. */
     boolean shouldSpill() {
-        return reservedBytes > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR && (getBytesUntilSpill() < 0 || limits.memory().isScarce());
+        return reservedBytes > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR
+                && (getBytesUntilSpill() < 0 || limits.memory().isScarce());
     }
 
     /** Returns how much more the operator may hold unless memory is scarce. */
     long getBytesUntilSpill() {
-        return Math.min(limits.getOperatorBytes() - reservedBytes, limits.maxStatementBytes() / 2 - getRoot().reservedBytes);
+        return Math.min(
+                limits.getOperatorBytes() - reservedBytes, limits.maxStatementBytes() / 2 - getRoot().reservedBytes);
     }
 
     /** Returns whether an operator of {@code byteCount} bytes should spill because memory is scarce. Any thread may call it. */
     boolean isScarceAt(long byteCount) {
-        return byteCount > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR && limits.memory().isScarce();
+        return byteCount > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR
+                && limits.memory().isScarce();
     }
 
     private Execution getRoot() {

@@ -204,17 +204,25 @@ abstract class GroupingOperator<G> implements Operator {
 
         /** Takes an update whose group is not resident, or returns false if the group may become resident. */
         boolean tryAdd(Bytes key, Update update) {
- if (!hasStarted() && !residentMemory.shouldSpill()) { return false; }
- add(key, update);
- return true; }
+            if (!hasStarted() && !residentMemory.shouldSpill()) {
+                return false;
+            }
+            add(key, update);
+            return true;
+        }
 
- boolean hasStarted() { return sort != null || spilledRows != null; }
+        boolean hasStarted() {
+            return sort != null || spilledRows != null;
+        }
 
- void add(Bytes key, Update update) { sort = sort == null ? resources.createSort(groupColumns) : sort;
+        void add(Bytes key, Update update) {
+            sort = sort == null ? resources.createSort(groupColumns) : sort;
             sort.add(update);
             if (execution.isLive()) {
                 spilledRows = spilledRows == null ? execution.createStore() : spilledRows;
-                spilledRows.add(key, update.row(), update.diff()); } }
+                spilledRows.add(key, update.row(), update.diff());
+            }
+        }
 
         /** Returns the results of {@code function}, which gets a memory account that lasts for one group. */
         UpdateCursor openOutput(BiFunction<SpilledGroup, Execution, List<Update>> function) {
@@ -255,7 +263,8 @@ abstract class GroupingOperator<G> implements Operator {
 
     /** One load. Its groups are disjoint from those of other loads, so a dataflow that does not advance forgets them. */
     private final class Load {
-        private Map<Bytes, G> loaded = new LinkedHashMap<>(); private @Nullable SharedGroups<G> shared;
+        private Map<Bytes, G> loaded = new LinkedHashMap<>();
+        private @Nullable SharedGroups<G> shared;
         private final Execution memory = execution.isLive() ? groupMemory : execution.createChild(false);
         private final Overflow overflow = new Overflow(memory);
 
@@ -270,21 +279,27 @@ abstract class GroupingOperator<G> implements Operator {
                     overflow.openOutput(GroupingOperator.this::computeSpilledOutput)));
         }
 
-        @Nullable SharedGroups<G> shareGroups() {
- if (hasFixedSizeGroups() && !overflow.hasStarted()) {
-   shared = new SharedGroups<>(GroupingOperator.this, loaded, memory);
-   loaded = shared.getGroups();
- }
- return shared;
- }
+        @Nullable
+        SharedGroups<G> shareGroups() {
+            if (hasFixedSizeGroups() && !overflow.hasStarted()) {
+                shared = new SharedGroups<>(GroupingOperator.this, loaded, memory);
+                loaded = shared.getGroups();
+            }
+            return shared;
+        }
 
- private Iterator<G> iterateGroups() {
-   if (shared != null) { shared.finishLoad(); }
-   return loaded.values().iterator();
- }
+        private Iterator<G> iterateGroups() {
+            if (shared != null) {
+                shared.finishLoad();
+            }
+            return loaded.values().iterator();
+        }
 
- private void addOrSpill(Bytes key, Update update) {
- if (shared != null) { shared.addAll(List.of(update)).forEach(rejected -> overflow.add(key, rejected)); return; }
+        private void addOrSpill(Bytes key, Update update) {
+            if (shared != null) {
+                shared.addAll(List.of(update)).forEach(rejected -> overflow.add(key, rejected));
+                return;
+            }
             G group = loaded.get(key);
             if (group != null || !overflow.tryAdd(key, update)) {
                 addRow(
@@ -296,8 +311,17 @@ abstract class GroupingOperator<G> implements Operator {
         }
 
         private void releaseGroups() {
-            if (shared != null) { shared.close(); }
- if (!execution.isLive()) { memory.close(); } else if (groups.isEmpty()) { groups = loaded; } else { groups.putAll(loaded); } loaded = Map.of();
+            if (shared != null) {
+                shared.close();
+            }
+            if (!execution.isLive()) {
+                memory.close();
+            } else if (groups.isEmpty()) {
+                groups = loaded;
+            } else {
+                groups.putAll(loaded);
+            }
+            loaded = Map.of();
         }
     }
 }

@@ -45,12 +45,7 @@ final class NodeCompiler {
             case PhysicalPlan.Scan(TableRead read) -> addFilter(read, ScanNode.createForRows(new TableAccess(read)));
             case PhysicalPlan.ColumnScan scan ->
                 new ColumnScanNode(new TableAccess(scan.read()), scan.columns(), compile(scan.wholeRows()));
-            case PhysicalPlan.CountedScan(TableRead read, List<Expression> outputs) ->
-                new RepeatRowsNode(
-                        ScanNode.createForAccumulation(
-                                new TableAccess(read), new Accumulation(read.filter(), outputs, List.of()), 0),
-                        outputs.size(),
-                        outputs.size());
+            case PhysicalPlan.CountedScan scan -> compileCountedScan(scan);
             case PhysicalPlan.CorrelatedScan scan ->
                 addFilter(scan.read(), new CorrelatedScanNode(new TableAccess(scan.read()), scan.access()));
             case PhysicalPlan.TopRowsScan scan -> compileTopRows(scan);
@@ -126,6 +121,17 @@ final class NodeCompiler {
                 side.resumable(),
                 side.streaming(),
                 correlated == null ? null : compile(correlated));
+    }
+
+    private static Node compileCountedScan(PhysicalPlan.CountedScan scan) {
+        List<Expression> keys = new ArrayList<>(scan.outputs());
+        List<Expression> sums = new ArrayList<>();
+        for (int column : scan.summedColumns()) {
+            sums.add(keys.set(column, new Expression.IsNull(keys.get(column))));
+        }
+        Node additiveRows = ScanNode.createForAccumulation(
+                new TableAccess(scan.read()), new Accumulation(scan.read().filter(), keys, sums), 0);
+        return new RepeatRowsNode(additiveRows, keys.size(), keys.size(), scan.summedColumns());
     }
 
     private static Node compileTopRows(PhysicalPlan.TopRowsScan scan) {

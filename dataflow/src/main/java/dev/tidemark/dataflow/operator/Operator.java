@@ -1,10 +1,10 @@
 package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.core.Update;
-import java.util.function.Supplier;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.Optional;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.Row;
@@ -22,10 +20,12 @@ import dev.tidemark.sql.plan.AggregateLayout;
 import dev.tidemark.sql.plan.LinearPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,15 +73,22 @@ record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean
             return new LiveOperator(execution);
         }
         // The rows of a query keep their order.
- if (accumulation == null || !execution.readsCommittedSnapshot() || !execution.getSource().isThreadSafe()) {
+        if (accumulation == null
+                || !execution.readsCommittedSnapshot()
+                || !execution.getSource().isThreadSafe()) {
             return input.start(execution);
         }
         return new Operator() {
             @Override
-            public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) { return loadRows(keys, timestamp, () -> null); }
+            public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
+                return loadRows(keys, timestamp, () -> null);
+            }
 
- @Override
- public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) { return new ParallelLoad(execution, accumulation, timestamp, sinks); }
+            @Override
+            public UpdateCursor loadRows(
+                    @Nullable List<Row> keys, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) {
+                return new ParallelLoad(execution, accumulation, timestamp, sinks);
+            }
 
             @Override
             public UpdateCursor advance(long afterTimestamp, long timestamp) {
@@ -107,13 +114,19 @@ record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean
         }
 
         @Override
-        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) { return loadRows(keys, timestamp, () -> null); }
+        public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
+            return loadRows(keys, timestamp, () -> null);
+        }
 
- @Override
- public void resume() { operator.resume(); }
+        @Override
+        public void resume() {
+            operator.resume();
+        }
 
- @Override
- public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) { UpdateCursor rows = operator.loadRows(keys, timestamp);
+        @Override
+        public UpdateCursor loadRows(
+                @Nullable List<Row> keys, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) {
+            UpdateCursor rows = operator.loadRows(keys, timestamp);
             DataSource sharedSource = execution.getSource().openViewSource(timestamp);
             if (sharedSource == null || !sharedSource.isThreadSafe()) {
                 return rows;
@@ -130,13 +143,15 @@ record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean
             return operator.advance(afterTimestamp, timestamp);
         }
 
-        private UpdateCursor restartInParallel(DataSource sharedSource, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) {
+        private UpdateCursor restartInParallel(
+                DataSource sharedSource, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) {
             firstAttempt.close();
             operator = input.start(execution);
             operator.resume();
             Execution load = execution.createChild(false, sharedSource);
             // Any value may become an extreme when others are retracted.
-            Accumulation retractable = accumulation == null ? null : new Accumulation(null, accumulation.keys(), accumulation.sums());
+            Accumulation retractable =
+                    accumulation == null ? null : new Accumulation(null, accumulation.keys(), accumulation.sums());
             return Cursors.withCloseAction(new ParallelLoad(load, retractable, timestamp, sinks), load::close);
         }
     }
@@ -157,7 +172,8 @@ record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean
 
     private final class ParallelLoad implements UpdateCursor {
         private final Execution execution;
-        private final @Nullable Accumulation partialSums; private final Supplier<Optional<Operator.ConcurrentSink>> sink;
+        private final @Nullable Accumulation partialSums;
+        private final Supplier<Optional<Operator.ConcurrentSink>> sink;
         private final long timestamp;
         private final SharedScanSource.SharedScan scan = new SharedScanSource.SharedScan();
         private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>(MAX_HELPER_COUNT);
@@ -166,7 +182,12 @@ record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean
         private int runningHelperCount;
         private volatile boolean closed;
 
-        ParallelLoad(Execution execution, @Nullable Accumulation partialSums, long timestamp, Supplier<Operator.@Nullable ConcurrentSink> sinks) { sink = Suppliers.memoize(() -> Optional.ofNullable(sinks.get()));
+        ParallelLoad(
+                Execution execution,
+                @Nullable Accumulation partialSums,
+                long timestamp,
+                Supplier<Operator.@Nullable ConcurrentSink> sinks) {
+            sink = Suppliers.memoize(() -> Optional.ofNullable(sinks.get()));
             this.partialSums = partialSums;
             this.execution = execution;
             this.timestamp = timestamp;
@@ -217,7 +238,9 @@ record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean
             return batch == null ? List.of() : batch;
         }
 
-        private boolean tryStartHelper() { Operator.ConcurrentSink target = sink.get().orElse(updates -> updates); try {
+        private boolean tryStartHelper() {
+            Operator.ConcurrentSink target = sink.get().orElse(updates -> updates);
+            try {
                 execution
                         .getLimits()
                         .executors()
@@ -234,7 +257,10 @@ record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean
             try (Execution helper = execution.createSibling(createSource(), MAX_HELPER_COUNT);
                     UpdateCursor rows = input.start(helper).loadRows(null, timestamp)) {
                 if (partialSums == null || accumulateRows(rows, partialSums, target)) {
- for (List<Update> batch; !closed && (batch = rows.next()) != null; ) { passRows(batch, target); } }
+                    for (List<Update> batch; !closed && (batch = rows.next()) != null; ) {
+                        passRows(batch, target);
+                    }
+                }
             } catch (RuntimeException | Error e) {
                 lastMessage = new Failed(e);
             }

@@ -64,9 +64,12 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
         }
 
         @Override
- boolean hasFixedSizeGroups() { return usages.stream().noneMatch(ValueUsage::needsAnyValue); }
+        boolean hasFixedSizeGroups() {
+            return usages.stream().noneMatch(ValueUsage::needsAnyValue);
+        }
 
- @Override boolean hasImplicitGroup() {
+        @Override
+        boolean hasImplicitGroup() {
             return layout.groupWidth() == 0;
         }
 

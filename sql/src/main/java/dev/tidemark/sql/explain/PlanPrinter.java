@@ -43,10 +43,13 @@ public final class PlanPrinter {
 
     public static List<String> formatPlan(StatementPlan plan, Catalog catalog) {
         PlanPrinter printer = new PlanPrinter(catalog);
-        PhysicalPlan source =
-                new PhysicalPlanner(catalog).planStatement(plan.source()).root();
+        PhysicalPlanner.Result physical = new PhysicalPlanner(catalog).planStatement(plan.source());
+        PhysicalPlan source = physical.root();
         ExplainNode root = switch (plan) {
-            case StatementPlan.Write write -> printer.describeWrite(write, source);
+            case StatementPlan.Write write ->
+                physical.parallelWrite()
+                        ? printer.describeWrite(write, source).withDetail("Parallel: the join")
+                        : printer.describeWrite(write, source);
             case StatementPlan.Query query -> describeSort(query.order(), printer.describePlan(source));
         };
         List<String> lines = new ArrayList<>();
@@ -97,7 +100,11 @@ public final class PlanPrinter {
             case PhysicalPlan.CountedScan scan ->
                 describeProject(
                         scan.outputs(),
-                        ScanPrinter.describeRead(scan.read(), List.of()).withDetail("Replicas: merge equal rows"));
+                        ScanPrinter.describeRead(scan.read(), List.of())
+                                .withDetail(
+                                        scan.summedColumns().isEmpty()
+                                                ? "Replicas: merge equal rows"
+                                                : "Replicas: partial sums"));
             case PhysicalPlan.CorrelatedScan scan ->
                 ScanPrinter.describeCorrelatedRead(scan.read(), scan.access().paths(), leftColumnNames);
             case PhysicalPlan.TopRowsScan scan ->

@@ -29,8 +29,12 @@ public sealed interface PhysicalPlan {
     /** Yields only {@code columns}, which the replicas select where they can. Otherwise {@code wholeRows} computes the same. */
     record ColumnScan(TableRead read, List<Integer> columns, PhysicalPlan wholeRows) implements PhysicalPlan {}
 
-    /** Yields {@code outputs}, of which the replicas merge equal rows, so that each crosses the network and the joins once. */
-    record CountedScan(TableRead read, List<Expression> outputs) implements PhysicalPlan {}
+    /**
+     * Yields {@code outputs}, of which the replicas merge equal rows, so that each crosses the network and the joins once.
+     *
+     * @param summedColumns outputs that are only summed or counted. Rows that differ only in these merge too, and keep their totals.
+     */
+    record CountedScan(TableRead read, List<Expression> outputs, List<Integer> summedColumns) implements PhysicalPlan {}
 
     /** The second input of a join, read by paths that depend on the rows of the first. */
     record CorrelatedScan(TableRead read, CorrelatedAccess access) implements PhysicalPlan {}

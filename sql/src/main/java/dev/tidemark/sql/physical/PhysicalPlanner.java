@@ -1,19 +1,37 @@
 package dev.tidemark.sql.physical;
 
+import com.google.common.collect.Lists;
+import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.optimizer.CorrelatedAccess;
 import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.ExtremeLookups;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.PlanValidator;
 import dev.tidemark.sql.plan.Plans;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Chooses the operators for a plan. Equal plans and catalogs give equal choices, so EXPLAIN shows what every node runs. */
 public final class PhysicalPlanner {
+    private static final Set<String> ADDITIVE_FUNCTIONS = Set.of("count", "sum", "avg");
+    private static final Set<TypeKind> SUMMABLE_KINDS = Set.of(
+            TypeKind.INT2,
+            TypeKind.INT4,
+            TypeKind.INT8,
+            TypeKind.NUMERIC,
+            TypeKind.FLOAT4,
+            TypeKind.FLOAT8,
+            TypeKind.INTERVAL);
+
     private final Catalog catalog;
     private final PlanAnalysis analysis;
 
@@ -28,17 +46,21 @@ public final class PhysicalPlanner {
      * @param linear whether each output row is a function of at most one stored row, so that advancing needs no other read
      * @param stateless whether it has only linear operators and indexed joins, so that hydration gains it no needed state
      * @param indexed whether hydration reads only by equality on keys and indexes, and scans no range
+     * @param parallelWrite whether several threads may compute the rows of a write, which are those of a large indexed join
      */
-    public record Result(PhysicalPlan root, boolean linear, boolean stateless, boolean indexed) {}
+    public record Result(
+            PhysicalPlan root, boolean linear, boolean stateless, boolean indexed, boolean parallelWrite) {}
 
     public Result planStatement(Plan source) {
         Plan plan = PlanRewrites.replaceOrdinals(source, catalog);
         boolean isLinear = PlanAnalysis.isLinear(plan);
+        boolean isIndexed = analysis.isIndexedEvaluation(plan);
         return new Result(
                 planLoad(plan, List.of()),
                 isLinear,
                 isLinear || analysis.isStateless(plan),
-                analysis.isIndexedEvaluation(plan));
+                isIndexed,
+                !isIndexed && chooseParallelism(findSource(plan)) == PhysicalPlan.Parallelism.QUERIES_AND_WRITES);
     }
 
     /** Plans the loading of {@code plan} by {@code keyColumns}, a result of {@link PlanAnalysis#findKeyColumns}, or of all its rows if there are none. */
@@ -175,7 +197,7 @@ public final class PhysicalPlanner {
         List<Integer> keyColumns = indexed ? indexedColumns : analysis.findKeyColumns(plan, joinColumns, false);
         return new PhysicalPlan.JoinSide(
                 keyColumns.isEmpty() && !PlanAnalysis.isConstant(plan)
-                        ? planCounted(plan)
+                        ? planCounted(plan, new BitSet())
                         : planLoad(plan, keyColumns, constant),
                 keyColumns.stream().map(joinColumns::indexOf).toList(),
                 indexed,
@@ -189,7 +211,7 @@ public final class PhysicalPlanner {
         if (!(input.source() instanceof Plan.Scan scan) || isPrimaryKeyScan(scan)) {
             return new PhysicalPlan.Aggregate(
                     keyColumns.isEmpty() && !PlanAnalysis.isConstant(aggregate)
-                            ? planCounted(aggregate.input())
+                            ? planCounted(aggregate.input(), findSummedColumns(aggregate))
                             : plannedInput.get(),
                     aggregate,
                     keyColumns.isEmpty() ? chooseParallelism(input.source()) : PhysicalPlan.Parallelism.NONE);
@@ -205,6 +227,13 @@ public final class PhysicalPlanner {
         return new PhysicalPlan.ScanAggregate(createRead(input, mapToInput(overTable, keyColumns)), overTable);
     }
 
+    /** Unlike {@link LinearPlan#collapse}, it copies no expression. */
+    private static Plan findSource(Plan plan) {
+        return plan instanceof Plan.Filter || plan instanceof Plan.Project
+                ? findSource(Plans.getInputs(plan).getFirst())
+                : plan;
+    }
+
     private PhysicalPlan.Parallelism chooseParallelism(Plan source) {
         if (!(source instanceof Plan.Join) || !analysis.isDrivenByScan(source)) {
             return PhysicalPlan.Parallelism.NONE;
@@ -214,14 +243,57 @@ public final class PhysicalPlanner {
                 : PhysicalPlan.Parallelism.QUERIES;
     }
 
-    /** Plans the loading of all rows of {@code plan}, with a {@link PhysicalPlan.CountedScan} to drive its joins if that can gain anything. */
-    private PhysicalPlan planCounted(Plan plan) {
+    /** Returns the input columns of {@code aggregate} on which its result depends only through their totals and their NULLs. */
+    private static BitSet findSummedColumns(Plan.Aggregate aggregate) {
+        BitSet summed = new BitSet();
+        summed.set(0, aggregate.input().types().size());
+        removeColumns(summed, aggregate.keys());
+        for (AggregateCall call : aggregate.aggregates()) {
+            boolean isAdditive = ADDITIVE_FUNCTIONS.contains(call.function())
+                    && !call.distinct()
+                    && call.arguments().stream().allMatch(argument -> Expressions.findColumn(argument) >= 0);
+            removeColumns(summed, isAdditive ? List.of() : call.arguments());
+            removeColumns(summed, Stream.ofNullable(call.filter()).toList());
+            removeColumns(summed, Lists.transform(call.order(), AggregateCall.Ordering::key));
+        }
+        return summed;
+    }
+
+    private static void removeColumns(BitSet columns, List<Expression> expressions) {
+        expressions.forEach(expression -> columns.andNot(Expressions.collectColumns(expression)));
+    }
+
+    /**
+     * Plans the loading of all rows of {@code plan}, with a {@link PhysicalPlan.CountedScan} to drive its joins if that can gain anything.
+     *
+     * @param summedColumns the columns of {@code plan} whose values may be replaced by partial sums
+     */
+    private PhysicalPlan planCounted(Plan plan, BitSet summedColumns) {
         if (plan instanceof Plan.Join join && join.kind() != Plan.JoinKind.FULL && !PlanAnalysis.isConstant(join)) {
-            return planJoinOver(planCounted(join.left()), join, false);
+            BitSet leftColumns = summedColumns.get(0, join.left().types().size());
+            join.keys().forEach(key -> leftColumns.clear(key.leftColumn()));
+            removeColumns(leftColumns, Stream.ofNullable(join.residual()).toList());
+            return planJoinOver(planCounted(join.left(), leftColumns), join, false);
+        }
+        if (plan instanceof Plan.Project project && project.input() instanceof Plan.Join join) {
+            BitSet inputColumns = new BitSet();
+            inputColumns.set(0, join.types().size());
+            for (int index = 0; index < project.expressions().size(); index++) {
+                Expression output = project.expressions().get(index);
+                boolean staysSummed = summedColumns.get(index) && Expressions.findColumn(output) >= 0;
+                removeColumns(inputColumns, staysSummed ? List.of() : List.of(output));
+            }
+            return planProject(project, List.of(), planCounted(join, inputColumns));
         }
         LinearPlan rows = LinearPlan.collapse(plan);
-        return mayRepeatRows(rows)
-                ? new PhysicalPlan.CountedScan(createRead(rows, List.of()), rows.outputs())
+        List<Integer> summed = summedColumns.stream()
+                .filter(column ->
+                        SUMMABLE_KINDS.contains(plan.types().get(column).kind())
+                                && !plan.types().get(column).isArray())
+                .boxed()
+                .toList();
+        return mayRepeatRows(rows, summed)
+                ? new PhysicalPlan.CountedScan(createRead(rows, List.of()), rows.outputs(), summed)
                 : planLoad(plan, List.of());
     }
 
@@ -230,13 +302,17 @@ public final class PhysicalPlanner {
     }
 
     /** Returns whether {@code rows} are some columns, without the primary key, of a large selection that cannot fail. */
-    private boolean mayRepeatRows(LinearPlan rows) {
+    private boolean mayRepeatRows(LinearPlan rows, List<Integer> summedColumns) {
         List<Integer> columns =
                 rows.outputs().stream().map(Expressions::findColumn).toList();
+        List<Integer> keyColumns = IntStream.range(0, columns.size())
+                .filter(index -> !summedColumns.contains(index))
+                .mapToObj(columns::get)
+                .toList();
         return rows.source() instanceof Plan.Scan scan
                 && !(scan.access() instanceof AccessPath.Equal)
                 && !columns.contains(-1)
-                && !columns.containsAll(catalog.getTable(scan.tableId()).primaryKey())
+                && !keyColumns.containsAll(catalog.getTable(scan.tableId()).primaryKey())
                 && rows.conjuncts().stream().noneMatch(LinearPlan::canFail);
     }
 
