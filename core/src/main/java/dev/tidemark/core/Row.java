@@ -97,15 +97,21 @@ public final class Row {
 
     /** Returns the approximate heap size of one value and of the reference to it. */
     public static long estimateValueBytes(@Nullable Object value) {
+        // Every operator measures every row, and a pattern switch costs several times as much as these tests.
+        if (value == null || value instanceof Long) {
+            return VALUE_BYTES;
+        }
+        if (value instanceof String text) {
+            return VALUE_BYTES + measureText(text);
+        }
         return VALUE_BYTES
                 + switch (value) {
-                    case String text -> measureText(text);
                     case PaddedText padded -> measureText(padded.text());
                     case Row row -> row.estimateHeapBytes();
                     case Bytes bytes -> bytes.getLength();
                     case Jsonb jsonb -> measureText(jsonb.getText());
                     case BigDecimal number -> number.precision() / 2;
-                    case null, default -> 0;
+                    default -> 0;
                 };
     }
 

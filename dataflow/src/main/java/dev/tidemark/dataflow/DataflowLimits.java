@@ -48,7 +48,7 @@ public record DataflowLimits(
 
     /**
      * Returns the limits of each of {@code threadCount} threads that share the work of one statement. Each keeps its own copy
-     * of a small join input, so the limits on that are only halved.
+     * of a small join input, so the limit on that is only quartered.
      */
     public DataflowLimits divideAmong(int threadCount) {
         return new DataflowLimits(
@@ -56,7 +56,7 @@ public record DataflowLimits(
                 executors,
                 maxStatementBytes,
                 maxJoinKeyCount / threadCount,
-                maxJoinRowCount / 2,
+                maxJoinRowCount / 4,
                 topRowsSlack,
                 maxViewLagRowCount,
                 sortRunBytes / 2);

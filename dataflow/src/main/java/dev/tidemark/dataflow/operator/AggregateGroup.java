@@ -1,6 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
 import com.google.common.base.Verify;
+import com.google.common.math.LongMath;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -31,32 +32,44 @@ final class AggregateGroup {
             boolean insertOnly,
             SpilledValues.SharedStore valueStore) {}
 
+    private static final int COUNT_INDEX = 0;
+    private static final ValueMultiset[] NO_VALUES = {};
+
     private final Shape shape;
-    private final Row key;
-    private final ExactSum count = new ExactSum();
-    private final ExactSum[] sums;
+
+    /** An operator keeps millions of groups, and the garbage collector pays for each object. So the key is not kept as a row. */
+    private final byte[] encodedKey;
+
+    /** The row count and then the sums, as far as they are integers that fit. */
+    private final long[] totals;
+
+    /** What {@link #totals} cannot hold, at the same indexes. */
+    private @Nullable ExactSum @Nullable [] remainders;
+
     private final @Nullable ValueMultiset[] values;
 
     AggregateGroup(Shape shape, Row key) {
         this.shape = shape;
-        this.key = key;
-        sums = new ExactSum[shape.layout().sums().size()];
-        Arrays.setAll(sums, _ -> new ExactSum());
-        values = new ValueMultiset[shape.usages().size()];
-        for (int index = 0; index < values.length; index++) {
+        encodedKey = key.getEncoded();
+        totals = new long[1 + shape.layout().sums().size()];
+        ValueMultiset[] multisets = NO_VALUES;
+        for (int index = 0; index < shape.usages().size(); index++) {
             ValueUsage usage = shape.usages().get(index);
-            values[index] =
-                    usage.needsAnyValue() ? new ResidentValues(shape.valueStore(), usage, shape.insertOnly()) : null;
+            if (usage.needsAnyValue()) {
+                multisets =
+                        multisets.length == 0 ? new ValueMultiset[shape.usages().size()] : multisets;
+                multisets[index] = new ResidentValues(shape.valueStore(), usage, shape.insertOnly());
+            }
         }
+        values = multisets;
     }
 
     void add(Row additiveRow, long diff, Execution memory) {
-        long previousCount = count.toLong();
-        count.add(additiveRow.get(shape.keyWidth()), diff);
-        long rowCount = count.toLong() - previousCount;
-        for (int index = 0; index < sums.length; index++) {
-            sums[index].add(additiveRow.get(shape.keyWidth() + 1 + index), diff);
+        long previousCount = getLong(COUNT_INDEX);
+        for (int index = 0; index < totals.length; index++) {
+            addToTotal(index, additiveRow.get(shape.keyWidth() + index), diff);
         }
+        long rowCount = getLong(COUNT_INDEX) - previousCount;
         for (int index = 0; index < values.length; index++) {
             ValueMultiset multiset = values[index];
             Object value = additiveRow.get(index);
@@ -66,33 +79,74 @@ final class AggregateGroup {
         }
     }
 
+    private void addToTotal(int index, @Nullable Object value, long diff) {
+        if (value instanceof Long amount) {
+            long product = LongMath.saturatedMultiply(amount, diff);
+            long sum = LongMath.saturatedAdd(totals[index], product);
+            if (!isSaturated(product) && !isSaturated(sum)) {
+                totals[index] = sum;
+                return;
+            }
+        }
+        if (value != null) {
+            @Nullable ExactSum[] sums = remainders == null ? new ExactSum[totals.length] : remainders;
+            remainders = sums;
+            ExactSum remainder = sums[index] instanceof ExactSum existing ? existing : new ExactSum();
+            sums[index] = remainder;
+            remainder.add(value, diff);
+        }
+    }
+
+    private static boolean isSaturated(long number) {
+        return number == Long.MAX_VALUE || number == Long.MIN_VALUE;
+    }
+
+    /** Returns a total, which the caller must not change. */
+    private ExactSum getTotal(int index) {
+        ExactSum remainder = remainders == null ? null : remainders[index];
+        ExactSum total = remainder == null ? new ExactSum() : remainder;
+        total.addInteger(totals[index]);
+        totals[index] = remainder == null ? totals[index] : 0;
+        return total;
+    }
+
+    private long getLong(int index) {
+        return remainders == null ? totals[index] : getTotal(index).toLong();
+    }
+
     boolean isEmpty() {
-        return count.isZero();
+        return getTotal(COUNT_INDEX).isZero();
     }
 
     /** Returns the output row, if the group has one, and the errors that were accumulated into it. */
     List<Update> computeOutput() {
-        Verify.verify(count.toLong() >= 0, "group has %s rows", count.toLong());
+        long rowCount = getLong(COUNT_INDEX);
+        Verify.verify(rowCount >= 0, "group has %s rows", rowCount);
+        Row key = Row.wrapEncoded(encodedKey);
         List<Update> output = new ArrayList<>(1);
-        count.forEachError((error, errorCount) -> output.add(new Update(createErrorRow(error), errorCount)));
-        if (count.toLong() > 0 || key.getWidth() == 0) {
-            output.add(new Update(computeRow(), 1));
+        if (remainders != null) {
+            getTotal(COUNT_INDEX)
+                    .forEachError(
+                            (error, errorCount) -> output.add(new Update(createErrorRow(key, error), errorCount)));
+        }
+        if (rowCount > 0 || key.getWidth() == 0) {
+            output.add(new Update(computeRow(key), 1));
         }
         return output;
     }
 
-    private Row computeRow() {
+    private Row computeRow(Row key) {
         List<AggregateLayout.Output> outputs = shape.layout().outputs();
         @Nullable Object[] row = new Object[outputs.size()];
         for (int index = 0; index < row.length; index++) {
             try {
-                row[index] = computeValue(outputs.get(index));
+                row[index] = computeValue(key, outputs.get(index));
             } catch (SqlException e) {
                 e.throwIfAbort();
                 if (isStoreFailure(outputs.get(index), e)) {
                     throw e;
                 }
-                return createErrorRow(e.getError());
+                return createErrorRow(key, e.getError());
             }
         }
         return Row.of(row);
@@ -105,24 +159,24 @@ final class AggregateGroup {
     }
 
     /** An accumulation replaces a key that fails by NULL, so a computed key that is NULL may be unknown. */
-    private Row createErrorRow(SqlError error) {
+    private Row createErrorRow(Row key, SqlError error) {
         int[] columns = new int[shape.layout().outputs().size()];
-        Arrays.setAll(columns, index -> index < key.getWidth() && isKeyKnown(index) ? index : -1);
+        Arrays.setAll(columns, index -> index < key.getWidth() && isKeyKnown(key, index) ? index : -1);
         return ErrorRows.project(key, columns, error);
     }
 
-    private boolean isKeyKnown(int index) {
+    private boolean isKeyKnown(Row key, int index) {
         return key.get(index) != null
                 || Expressions.findColumn(shape.layout().keys().get(index)) >= 0;
     }
 
-    private @Nullable Object computeValue(AggregateLayout.Output output) {
+    private @Nullable Object computeValue(Row key, AggregateLayout.Output output) {
         return switch (output) {
             case AggregateLayout.GroupKey(int keyIndex) -> key.get(keyIndex);
-            case AggregateLayout.RowCount _ -> count.toLong();
-            case AggregateLayout.Count(int sumIndex) -> sums[sumIndex].toLong();
+            case AggregateLayout.RowCount _ -> getLong(COUNT_INDEX);
+            case AggregateLayout.Count(int sumIndex) -> getLong(1 + sumIndex);
             case AggregateLayout.Sum(AggregateCall call, int sumIndex, int countIndex) ->
-                AggregateFunctions.finishSum(call, sums[sumIndex], sums[countIndex].toLong());
+                AggregateFunctions.finishSum(call, getTotal(1 + sumIndex), getLong(1 + countIndex));
             case AggregateLayout.Extreme(int keyIndex, boolean greatest) ->
                 getValues(keyIndex).findExtreme(greatest);
             case AggregateLayout.Distinct(AggregateCall call, int keyIndex) ->

@@ -89,7 +89,8 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
 
         @Override
         long estimateGroupBytes(Bytes key) {
-            return super.estimateGroupBytes(key) + (long) SUM_BYTES * inputWidth;
+            return super.estimateGroupBytes(key)
+                    + (long) SUM_BYTES * layout.sums().size();
         }
 
         @Override
