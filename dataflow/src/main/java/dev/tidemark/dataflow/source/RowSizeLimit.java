@@ -52,8 +52,14 @@ public enum RowSizeLimit {
     }
 
     public static long measureValue(@Nullable Object value) {
+        // Every accumulated row passes here, and a pattern switch costs several times as much as these tests.
+        if (value instanceof Long) {
+            return 1;
+        }
+        if (value instanceof String text) {
+            return measureText(text);
+        }
         return switch (value) {
-            case String text -> measureText(text);
             case PaddedText padded -> measureText(padded.text()) + padded.spaceCount();
             case Row row -> 1 + measureColumns(row, row.getWidth());
             case Bytes bytes -> bytes.getLength();
