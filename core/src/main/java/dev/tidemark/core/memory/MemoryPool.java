@@ -271,7 +271,7 @@ public final class MemoryPool {
 
         /** Returns the size up to which a context may take memory that it can do without. */
         long getSpareLimitBytes() {
-            return getAttainableBytes() / 3 * 2;
+            return largeLimitBytes / 3 * 2;
         }
 
         void retainBytes(long heldBytes) {

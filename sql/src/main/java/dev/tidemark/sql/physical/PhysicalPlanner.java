@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Chooses the operators for a plan. Equal plans and catalogs give equal choices, so EXPLAIN shows what every node runs. */
 public final class PhysicalPlanner {
@@ -253,7 +252,7 @@ public final class PhysicalPlanner {
                     && !call.distinct()
                     && call.arguments().stream().allMatch(argument -> Expressions.findColumn(argument) >= 0);
             removeColumns(summed, isAdditive ? List.of() : call.arguments());
-            removeColumns(summed, Stream.ofNullable(call.filter()).toList());
+            removeColumns(summed, Expressions.splitConjuncts(call.filter()));
             removeColumns(summed, Lists.transform(call.order(), AggregateCall.Ordering::key));
         }
         return summed;
@@ -272,7 +271,7 @@ public final class PhysicalPlanner {
         if (plan instanceof Plan.Join join && join.kind() != Plan.JoinKind.FULL && !PlanAnalysis.isConstant(join)) {
             BitSet leftColumns = summedColumns.get(0, join.left().types().size());
             join.keys().forEach(key -> leftColumns.clear(key.leftColumn()));
-            removeColumns(leftColumns, Stream.ofNullable(join.residual()).toList());
+            removeColumns(leftColumns, Expressions.splitConjuncts(join.residual()));
             return planJoinOver(planCounted(join.left(), leftColumns), join, false);
         }
         if (plan instanceof Plan.Project project && project.input() instanceof Plan.Join join) {
