@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * many, and applying the N claims before it, would cost every claim O(N). Here each change is applied once, for all of them.
  */
 final class QueueHeadCache {
-    private static final int MAX_ENTRY_COUNT = 16;
+    private static final int MAX_ENTRY_COUNT = 256;
+    private static final int MAX_TOTAL_BYTES = 8 << 20;
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int ROW_OVERHEAD_BYTES = 128;
 
@@ -34,6 +35,8 @@ final class QueueHeadCache {
 
     /** By {@link QueueHead#hint}. The least recently used comes first. */
     private final LinkedHashMap<ReadSpec, Entry> entries = new LinkedHashMap<>();
+
+    private long totalBytes;
 
     QueueHeadCache(Tail tail) {
         this.tail = tail;
@@ -46,12 +49,9 @@ final class QueueHeadCache {
             return;
         }
         Entry entry = new Entry(head.hint(), head.refill(), catalog, request.readTimestamp());
-        entries.remove(head.hint());
+        removeEntry(head.hint());
         if (entry.byteCount <= MAX_ENTRY_BYTES) {
-            entries.putLast(head.hint(), entry);
-        }
-        if (entries.size() > MAX_ENTRY_COUNT) {
-            entries.pollFirstEntry();
+            addEntry(head.hint(), entry);
         }
     }
 
@@ -61,7 +61,7 @@ final class QueueHeadCache {
      */
     @Nullable
     List<CarriedRead> findReads(ReadSpec hint, Catalog catalog, long lastTimestamp, WorkBudget scanBudget) {
-        Entry entry = entries.remove(hint);
+        Entry entry = removeEntry(hint);
         if (entry == null || entry.catalogVersion != catalog.version() || !entry.advance(lastTimestamp, scanBudget)) {
             return null;
         }
@@ -69,13 +69,27 @@ final class QueueHeadCache {
         if (entry.rows.size() < limit && !entry.isWholeSelection) {
             return null;
         }
-        entries.putLast(hint, entry);
+        addEntry(hint, entry);
         List<Row> firstRows = entry.rows.subList(0, (int) Math.min(limit, entry.rows.size()));
         OrderedPrefix prefix =
                 new OrderedPrefix(hint, firstRows, firstRows.size() < limit ? null : firstRows.getLast());
         List<Update> rows =
                 prefix.rows().stream().map(row -> new Update(row, 1)).toList();
         return List.of(new CarriedRead(hint, rows), new CarriedRead(prefix.createRead(entry.table), rows));
+    }
+
+    private void addEntry(ReadSpec hint, Entry entry) {
+        entries.putLast(hint, entry);
+        totalBytes += entry.byteCount;
+        while (entries.size() > MAX_ENTRY_COUNT || totalBytes > MAX_TOTAL_BYTES) {
+            totalBytes -= entries.pollFirstEntry().getValue().byteCount;
+        }
+    }
+
+    private @Nullable Entry removeEntry(ReadSpec hint) {
+        Entry entry = entries.remove(hint);
+        totalBytes -= entry == null ? 0 : entry.byteCount;
+        return entry;
     }
 
     private final class Entry {

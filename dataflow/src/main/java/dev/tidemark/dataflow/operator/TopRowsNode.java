@@ -36,6 +36,9 @@ record TopRowsNode(
     /** With a larger limit, replicas would hold too many rows, and the whole selection is read instead. */
     static final long MAX_LIMIT = 100_000;
 
+    /** Every row of a bare scan is output, so its slack only absorbs deletions. The sequencer absorbs those of a busy queue. */
+    private static final int BARE_SCAN_SLACK_DIVISOR = 4;
+
     private static final int SLACK_GROWTH_FACTOR = 8;
     private static final int MAX_HINT_VALUE_BYTES = 256;
 
@@ -51,7 +54,7 @@ record TopRowsNode(
                         execution,
                         access.evaluateAccessPath(execution.getContext()),
                         limit,
-                        execution.getLimits().topRowsSlack());
+                        Math.ceilDiv(execution.getLimits().topRowsSlack(), pipeline == null ? BARE_SCAN_SLACK_DIVISOR : 1));
     }
 
     /**
