@@ -163,11 +163,12 @@ final class CommitRound {
                 this::needsUpload);
         state.setPhase(Progress.Phase.COMMITTING);
         state.countAttempt();
+        long sendNanos = services.platform().getNanos();
         switch (services.sequencer().sendOnce(request, state.getCancellation())) {
             case SequencerResponse.Committed committed -> {
                 return createResult(committed);
             }
-            case SequencerResponse.Mismatch mismatch -> catchUp(mismatch);
+            case SequencerResponse.Mismatch mismatch -> catchUp(mismatch, services.platform().getNanos() - sendNanos);
             case SequencerResponse.CatalogMismatch _ -> catchUpToLatestSnapshot();
             case SequencerResponse.Refused(SqlError error) -> throw error.toException();
             case SequencerResponse.Indeterminate _ -> {
@@ -193,12 +194,12 @@ final class CommitRound {
         boolean expectsFolding = live.isSmall() || RequestBuilder.isLinear(live);
         return expectsFolding && mismatchCount == 0 && !readsQueueHead
                 ? null
-                : reservations.createRequest(services.platform().getNanos() - catchUpStartNanos);
+                : reservations.createRequest(services.platform().getNanos() - catchUpStartNanos, live.isSmall());
     }
 
-    private void catchUp(SequencerResponse.Mismatch mismatch) {
+    private void catchUp(SequencerResponse.Mismatch mismatch, long callNanos) {
         state.setPhase(Progress.Phase.CATCHING_UP);
-        reservations.recordMismatch(mismatch);
+        reservations.recordMismatch(mismatch, callNanos);
         holdsReservation = mismatch.reserved();
         if (holdsReservation) {
             state.countReservation();

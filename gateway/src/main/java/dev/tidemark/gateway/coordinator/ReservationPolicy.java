@@ -12,13 +12,19 @@ final class ReservationPolicy {
     private static final long MIN_TIMEOUT_MICROS = 20_000;
     private static final int MAX_GRANTED_COUNT = 24;
 
-    /** A reservation must last through a catch-up and two network calls, all of which vary. */
+    /** A reservation must last through a catch-up, and the time of one call to the sequencer. Both vary. */
     private static final int CATCH_UP_FACTOR = 3;
+
+    private static final int CALL_FACTOR = 2;
 
     /** After this many attempts without a reservation, a slow catch-up is taken to be permanent. */
     private static final int MAX_SKIPPED_COUNT = 8;
 
     private final long ownerId;
+
+    /** The shortest call to the sequencer so far, because a deferred one says nothing about the log's latency; or 0. */
+    private long callMicros;
+
     private int grantedCount;
     private int skippedCount;
 
@@ -26,17 +32,22 @@ final class ReservationPolicy {
         this.ownerId = ownerId;
     }
 
-    /** Returns the terms for an attempt whose catch-up took {@code catchUpNanos}. */
-    ReservationRequest createRequest(long catchUpNanos) {
-        long neededMicros = CATCH_UP_FACTOR * TimeUnit.NANOSECONDS.toMicros(catchUpNanos);
+    /** Returns the terms for an attempt whose catch-up took {@code catchUpNanos}, of a transaction that is small or not. */
+    ReservationRequest createRequest(long catchUpNanos, boolean isSmall) {
+        long catchUpMicros = TimeUnit.NANOSECONDS.toMicros(catchUpNanos);
+        long neededMicros = CATCH_UP_FACTOR * catchUpMicros;
         boolean isOverdue = skippedCount >= MAX_SKIPPED_COUNT;
-        if (neededMicros > ReservationRequest.MAX_TIMEOUT_MICROS && !isOverdue) {
+        // The catch-ups of a large transaction get shorter by themselves, and those of a small one do not.
+        if ((isSmall ? catchUpMicros : neededMicros) > ReservationRequest.MAX_TIMEOUT_MICROS && !isOverdue) {
             return new ReservationRequest(ownerId, 0, false);
         }
-        return new ReservationRequest(ownerId, (MIN_TIMEOUT_MICROS << grantedCount) + neededMicros, isOverdue);
+        return new ReservationRequest(ownerId, (MIN_TIMEOUT_MICROS << grantedCount) + neededMicros + CALL_FACTOR * callMicros, isOverdue);
     }
 
-    void recordMismatch(SequencerResponse.Mismatch mismatch) {
+    /** Notes the {@code mismatch} that a call returned after {@code callNanos}. */
+    void recordMismatch(SequencerResponse.Mismatch mismatch, long callNanos) {
+        long micros = TimeUnit.NANOSECONDS.toMicros(callNanos);
+        callMicros = callMicros == 0 ? micros : Math.min(callMicros, micros);
         if (mismatch.reserved()) {
             grantedCount++;
             skippedCount = 0;
