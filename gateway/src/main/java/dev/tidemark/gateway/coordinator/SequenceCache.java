@@ -1,12 +1,22 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.transport.Empty;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Cancellation;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** Hands out sequence values from blocks that the log has reserved for this gateway. Any thread may call it. */
+/**
+ * Hands out sequence values from blocks that the log has reserved for this gateway. Any thread may call it.
+ *
+ * <p>It takes no lock. The waiters of a monitor pass it one at a time, each after a full round of its event loop, so on a busy
+ * gateway the queue behind one exhausted block would never end.
+ */
 final class SequenceCache {
     private static final int MIN_BLOCK_SIZE = 32;
     private static final int MAX_BLOCK_SIZE = 65_536;
@@ -24,25 +34,44 @@ final class SequenceCache {
     }
 
     long allocateValue(int sequenceId, Cancellation cancellation) {
-        Block block = blocks.computeIfAbsent(sequenceId, _ -> new Block());
-        synchronized (block) {
-            if (block.nextValue == block.endValue) {
-                boolean isBusy = block.size > 0 && platform.getNanos() - block.startNanos < BUSY_BLOCK_NANOS;
-                block.size = Math.clamp(isBusy ? block.size * 2L : block.size / 2, MIN_BLOCK_SIZE, MAX_BLOCK_SIZE);
-                block.nextValue = sequencer
-                        .sendRequest(new SequencerRequest.AllocateSequence(sequenceId, block.size), cancellation)
-                        .value();
-                block.endValue = block.nextValue + block.size;
-                block.startNanos = platform.getNanos();
+        while (true) {
+            Block block = blocks.get(sequenceId);
+            block = block != null ? block : blocks.computeIfAbsent(sequenceId, _ -> new Block(0, 0, 0));
+            long value = block.nextValue().getAndIncrement();
+            if (value < block.endValue()) {
+                return value;
             }
-            return block.nextValue++;
+            CompletableFuture<Empty> replacement = new CompletableFuture<>();
+            CompletableFuture<Empty> running = block.replacement().compareAndExchange(null, replacement);
+            if (running == null) {
+                replaceBlock(sequenceId, block, replacement, cancellation);
+            } else {
+                platform.awaitCompletion(running, cancellation);
+            }
         }
     }
 
-    private static final class Block {
-        private long nextValue;
-        private long endValue;
-        private int size;
-        private long startNanos;
+    /** If it fails, one of the waiters of {@code replacement} takes over. */
+    private void replaceBlock(int sequenceId, Block block, CompletableFuture<Empty> replacement, Cancellation cancellation) {
+        boolean isBusy = block.size() > 0 && platform.getNanos() - block.startNanos() < BUSY_BLOCK_NANOS;
+        int size = Math.clamp(isBusy ? block.size() * 2L : block.size() / 2, MIN_BLOCK_SIZE, MAX_BLOCK_SIZE);
+        Block next = new Block(0, 0, 0);
+        try {
+            long firstValue = sequencer
+                    .sendRequest(new SequencerRequest.AllocateSequence(sequenceId, size), cancellation)
+                    .value();
+            next = new Block(firstValue, size, platform.getNanos());
+        } finally {
+            blocks.put(sequenceId, next);
+            replacement.complete(Empty.INSTANCE);
+        }
+    }
+
+    /** {@code replacement} is set by the first caller that finds no value, and completes when another block has replaced this one. */
+    private record Block(
+            AtomicLong nextValue, long endValue, int size, long startNanos, AtomicReference<@Nullable CompletableFuture<Empty>> replacement) {
+        Block(long firstValue, int size, long startNanos) {
+            this(new AtomicLong(firstValue), firstValue + size, size, startNanos, new AtomicReference<>());
+        }
     }
 }
