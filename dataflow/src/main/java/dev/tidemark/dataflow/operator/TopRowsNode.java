@@ -54,7 +54,8 @@ record TopRowsNode(
                         execution,
                         access.evaluateAccessPath(execution.getContext()),
                         limit,
-                        Math.ceilDiv(execution.getLimits().topRowsSlack(), pipeline == null ? BARE_SCAN_SLACK_DIVISOR : 1));
+                        Math.ceilDiv(
+                                execution.getLimits().topRowsSlack(), pipeline == null ? BARE_SCAN_SLACK_DIVISOR : 1));
     }
 
     /**

@@ -168,7 +168,8 @@ final class CommitRound {
             case SequencerResponse.Committed committed -> {
                 return createResult(committed);
             }
-            case SequencerResponse.Mismatch mismatch -> catchUp(mismatch, services.platform().getNanos() - sendNanos);
+            case SequencerResponse.Mismatch mismatch ->
+                catchUp(mismatch, services.platform().getNanos() - sendNanos);
             case SequencerResponse.CatalogMismatch _ -> catchUpToLatestSnapshot();
             case SequencerResponse.Refused(SqlError error) -> throw error.toException();
             case SequencerResponse.Indeterminate _ -> {

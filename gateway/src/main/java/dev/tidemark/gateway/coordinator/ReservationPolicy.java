@@ -41,7 +41,8 @@ final class ReservationPolicy {
         if ((isSmall ? catchUpMicros : neededMicros) > ReservationRequest.MAX_TIMEOUT_MICROS && !isOverdue) {
             return new ReservationRequest(ownerId, 0, false);
         }
-        return new ReservationRequest(ownerId, (MIN_TIMEOUT_MICROS << grantedCount) + neededMicros + CALL_FACTOR * callMicros, isOverdue);
+        return new ReservationRequest(
+                ownerId, (MIN_TIMEOUT_MICROS << grantedCount) + neededMicros + CALL_FACTOR * callMicros, isOverdue);
     }
 
     /** Notes the {@code mismatch} that a call returned after {@code callNanos}. */

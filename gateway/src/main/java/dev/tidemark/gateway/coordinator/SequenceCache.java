@@ -1,15 +1,15 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.transport.Empty;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import dev.tidemark.commit.protocol.SequencerRequest;
-import dev.tidemark.core.Cancellation;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Hands out sequence values from blocks that the log has reserved for this gateway. Any thread may call it.
@@ -52,7 +52,8 @@ final class SequenceCache {
     }
 
     /** If it fails, one of the waiters of {@code replacement} takes over. */
-    private void replaceBlock(int sequenceId, Block block, CompletableFuture<Empty> replacement, Cancellation cancellation) {
+    private void replaceBlock(
+            int sequenceId, Block block, CompletableFuture<Empty> replacement, Cancellation cancellation) {
         boolean isBusy = block.size() > 0 && platform.getNanos() - block.startNanos() < BUSY_BLOCK_NANOS;
         int size = Math.clamp(isBusy ? block.size() * 2L : block.size() / 2, MIN_BLOCK_SIZE, MAX_BLOCK_SIZE);
         Block next = new Block(0, 0, 0);
@@ -69,7 +70,11 @@ final class SequenceCache {
 
     /** {@code replacement} is set by the first caller that finds no value, and completes when another block has replaced this one. */
     private record Block(
-            AtomicLong nextValue, long endValue, int size, long startNanos, AtomicReference<@Nullable CompletableFuture<Empty>> replacement) {
+            AtomicLong nextValue,
+            long endValue,
+            int size,
+            long startNanos,
+            AtomicReference<@Nullable CompletableFuture<Empty>> replacement) {
         Block(long firstValue, int size, long startNanos) {
             this(new AtomicLong(firstValue), firstValue + size, size, startNanos, new AtomicReference<>());
         }

@@ -26,10 +26,13 @@ class SequenceCacheTest {
     @Test
     void concurrentCallersGetEachValueOnceAndInOrder() {
         AtomicLong nextValue = new AtomicLong(1);
-        SequenceCache cache = createCache(count -> CompletableFuture.supplyAsync(() -> new SequencerResponse.Done(0, nextValue.getAndAdd(count))));
+        SequenceCache cache = createCache(count ->
+                CompletableFuture.supplyAsync(() -> new SequencerResponse.Done(0, nextValue.getAndAdd(count))));
 
         List<List<Long>> values = Stream.generate(() -> CompletableFuture.supplyAsync(
-                        () -> LongStream.range(0, 500).mapToObj(_ -> cache.allocateValue(1, new Cancellation())).toList(),
+                        () -> LongStream.range(0, 500)
+                                .mapToObj(_ -> cache.allocateValue(1, new Cancellation()))
+                                .toList(),
                         Thread::startVirtualThread))
                 .limit(40)
                 .toList()
@@ -38,7 +41,10 @@ class SequenceCacheTest {
                 .toList();
 
         values.forEach(callerValues -> assertThat(callerValues).isSorted());
-        assertThat(values.stream().flatMapToLong(list -> list.stream().mapToLong(Long::longValue)).sorted().toArray())
+        assertThat(values.stream()
+                        .flatMapToLong(list -> list.stream().mapToLong(Long::longValue))
+                        .sorted()
+                        .toArray())
                 .isEqualTo(LongStream.rangeClosed(1, 40 * 500).toArray());
     }
 
@@ -65,7 +71,8 @@ class SequenceCacheTest {
     }
 
     private static CompletableFuture<Long> startAllocation(SequenceCache cache) {
-        return CompletableFuture.supplyAsync(() -> cache.allocateValue(1, new Cancellation()), Thread::startVirtualThread);
+        return CompletableFuture.supplyAsync(
+                () -> cache.allocateValue(1, new Cancellation()), Thread::startVirtualThread);
     }
 
     /** {@code leader} answers the request for a number of values. */
