@@ -123,3 +123,7 @@ DROP VIEW bay_rows
 ALTER TABLE bays DROP COLUMN width
 DROP TABLE bays CASCADE
 SELECT * FROM bay_name
+CREATE TABLE seals (id int CONSTRAINT one_id UNIQUE, code int UNIQUE, lot int, PRIMARY KEY (id), CONSTRAINT one_code UNIQUE (code), UNIQUE (code, lot), UNIQUE (lot, code))
+SELECT conname, contype FROM pg_constraint WHERE conrelid = 'seals'::regclass AND contype <> 'n'
+ALTER TABLE seals DROP CONSTRAINT one_code
+INSERT INTO seals VALUES (1, 1, 1), (2, 1, 2)
