@@ -48,7 +48,7 @@ class StoredFormatTest {
             Map.entry("run-summary", "worker.store.Run$Summary"),
             Map.entry("single-outcome", "commit.outcome.OutcomeRow$SingleOutcome"),
             Map.entry("statement-output", "commit.change.StatementOutput"),
-            Map.entry("topology", "commit.cluster.Topology"));
+            Map.entry("topology", "commit.format.Topology"));
 
     private final Map<String, Map<String, String>> releasedMembers = new HashMap<>();
     private final Set<Map.Entry<String, Class<?>>> comparedPairs = new HashSet<>();

@@ -124,22 +124,32 @@ public final class DdlPlanner {
     }
 
     /** As in PostgreSQL, a UNIQUE constraint on the columns of the primary key or of an earlier one at most gives that its name. */
-private static List<Definition.Constraint> mergeEqualKeys(List<Definition.Constraint> constraints) {
-List<Definition.Constraint> merged = new ArrayList<>();
-for (Definition.Constraint constraint : constraints) {
-int index = Iterables.indexOf(merged, other -> other instanceof Definition.Key earlier && constraint instanceof Definition.Key key && earlier.columnNames().equals(key.columnNames()) && !(earlier.primary() && key.primary()));
-if (index >= 0 && merged.get(index) instanceof Definition.Key earlier && constraint instanceof Definition.Key key) {
-Definition.Key kept = key.primary() ? key : earlier;
-Definition.Key other = key.primary() ? earlier : key;
-merged.set(index, new Definition.Key(kept.name() != null ? kept.name() : other.name(), kept.primary(), kept.columnNames()));
-} else {
-merged.add(constraint);
-}
-}
-return merged;
-}
+    private static List<Definition.Constraint> mergeEqualKeys(List<Definition.Constraint> constraints) {
+        List<Definition.Constraint> merged = new ArrayList<>();
+        for (Definition.Constraint constraint : constraints) {
+            int index = Iterables.indexOf(
+                    merged,
+                    other -> other instanceof Definition.Key earlier
+                            && constraint instanceof Definition.Key key
+                            && earlier.columnNames().equals(key.columnNames())
+                            && !(earlier.primary() && key.primary()));
+            if (index >= 0
+                    && merged.get(index) instanceof Definition.Key earlier
+                    && constraint instanceof Definition.Key key) {
+                Definition.Key kept = key.primary() ? key : earlier;
+                Definition.Key other = key.primary() ? earlier : key;
+                merged.set(
+                        index,
+                        new Definition.Key(
+                                kept.name() != null ? kept.name() : other.name(), kept.primary(), kept.columnNames()));
+            } else {
+                merged.add(constraint);
+            }
+        }
+        return merged;
+    }
 
-/** The first step adds the pending table, and the last one gives it its name and rows. */
+    /** The first step adds the pending table, and the last one gives it its name and rows. */
     private DdlStep.Result createTableAs(Catalog catalog, Definition.CreateTableAs create, boolean isLastStep) {
         CatalogEditor editor = new CatalogEditor(catalog);
         if (!editor.checkNewName(create.name(), create.ifNotExists())) {
