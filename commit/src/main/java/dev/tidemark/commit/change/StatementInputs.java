@@ -6,6 +6,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ImmediateCopy;
 import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -88,6 +89,11 @@ final class StatementInputs {
         @Override
         public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
             return Objects.requireNonNull(source).readChanges(spec, afterTimestamp, timestamp);
+        }
+
+        @Override
+        public boolean isExact(ImmediateCopy copy, long timestamp) {
+            return Objects.requireNonNull(source).isExact(copy, timestamp);
         }
 
         @Override

@@ -25,7 +25,8 @@ public final class ValidatedSource extends ObservedSource {
 
     @Override
     protected UpdateCursor observeRead(ReadSpec spec, UpdateCursor updates) {
-        if (catalog.getTable(spec.tableId()).kind() == TableKind.BASE) {
+        if (catalog.getTable(spec.tableId()).kind() == TableKind.BASE
+                || ImmediateViews.of(catalog).isCopyTable(spec.tableId())) {
             reads.add(spec);
         }
         return updates;

@@ -59,8 +59,9 @@ final class ViewScanCompiler {
     }
 
     private Node compileAdditiveRows(List<Integer> keyColumns) {
-        if (fragment.local() && fragment.layout() != null) {
-            return new FragmentCopies(fragment, scan, keyColumns).createLocalScan(scan);
+        if (fragment.isAggregateOfTable()) {
+            FragmentCopies copies = new FragmentCopies(fragment, scan, keyColumns);
+            return copies.preferImmediateCopy(copies.createLocalScan(scan));
         }
         Node definition = compileDefinition(scan.rows(), keyColumns);
         boolean indexed = analysis.isIndexedEvaluation(scan.rows());
@@ -79,6 +80,9 @@ final class ViewScanCompiler {
         if (fragment.local()) {
             // Stored rows hold only committed data.
             return new SnapshotChoiceNode(definition, copies.createLocalScan(scan));
+        }
+        if (fragment.findImmediateShape() != null) {
+            return copies.preferImmediateCopy(definition);
         }
         Supplier<Node> allRows =
                 Suppliers.memoize(() -> compileDefinition(Optimizer.replan(fragment.rows(), catalog), List.of()));

@@ -181,7 +181,7 @@ public final class PlanAnalysis {
     }
 
     private boolean isLocalAggregate(Plan.ViewScan scan) {
-        return isAggregate(scan) && catalog.getFragment(scan.fragmentId()).local();
+        return catalog.getFragment(scan.fragmentId()).isAggregateOfTable();
     }
 
     /** The keys must be columns of the base table, because each read also names its rows in that table. */

@@ -111,7 +111,7 @@ public final class MaterializedViews {
             KeyTracer.traceColumns(view.plan(), List.of(0)).forEach(this::requireKey);
         }
         for (ViewFragment fragment : view.listFragments()) {
-            if (!fragment.local()) {
+            if (!fragment.local() && !fragment.isAggregateOfTable()) {
                 KeyTracer.listLookups(fragment.rows(), true).forEach(this::requireKey);
                 requireInputKey(fragment, fragment.table().indexes().getFirst().columns());
             }
@@ -123,7 +123,8 @@ public final class MaterializedViews {
                         .computeIfAbsent(target.relationId(), _ -> new TreeSet<>(LONGEST_FIRST))
                         .add(target.columns())
                 && target.isFragment()
-                && !getFragment(target.relationId()).local()) {
+                && !getFragment(target.relationId()).local()
+                && !getFragment(target.relationId()).isAggregateOfTable()) {
             requireInputKey(getFragment(target.relationId()), target.columns());
         }
     }

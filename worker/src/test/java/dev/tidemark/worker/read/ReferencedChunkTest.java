@@ -168,6 +168,7 @@ class ReferencedChunkTest {
                         Map.of(),
                         Map.of(),
                         0,
+                        List.of(),
                         List.of()));
     }
 
