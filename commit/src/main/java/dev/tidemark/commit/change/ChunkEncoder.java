@@ -4,7 +4,6 @@ import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Limits;
-import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
@@ -34,13 +33,10 @@ public final class ChunkEncoder {
     private final List<Row> returningRows = new ArrayList<>();
     private final EffectBuilder effect;
     private final @Nullable RetractionEncoder retractions;
-    private final RowLocalWrite write;
-    private final Multiset<Row> viewInputs = new Multiset<>();
     private int rowIndex;
     private long returningBytes;
 
     private ChunkEncoder(RowLocalWrite write, int partitionCount, @Nullable RetractionEncoder retractions) {
-        this.write = write;
         this.retractions = retractions;
         effect = new EffectBuilder(write.target(), (row, _) -> addReturningRow(row), this::addUpdate);
         evaluator = RowLocalWrite.compileSteps(write.steps());
@@ -114,12 +110,6 @@ public final class ChunkEncoder {
     }
 
     private void addUpdate(TableUpdate update) {
-        if (write.viewColumns() instanceof List<Integer> columns
-                && update.tableId() == write.target().id()) {
-            @Nullable Object[] values = new Object[write.target().columns().size()];
-            columns.forEach(column -> values[column] = update.row().get(column));
-            viewInputs.add(Row.of(values), update.diff());
-        }
         if (retractions != null && retractions.tryAdd(update, rowIndex)) {
             buffers.extendKeyBounds(update.tableId(), update.key());
         } else {
@@ -134,15 +124,7 @@ public final class ChunkEncoder {
         List<SequencerRequest.ChunkData> chunks = buffers.copyChunks();
         SequencerRequest.ChunkReference reference =
                 retractions == null ? null : retractions.finish(minReferencedBytes, chunks);
-        List<Update> summedInputs = new ArrayList<>();
-        viewInputs.forEach((row, diff) -> summedInputs.add(new Update(row, diff)));
         return new EncodedChanges(
-                chunks,
-                reference,
-                buffers.getKeyBounds(),
-                newKeyBounds,
-                effect.getRowCount(),
-                returningRows,
-                summedInputs);
+                chunks, reference, buffers.getKeyBounds(), newKeyBounds, effect.getRowCount(), returningRows);
     }
 }

@@ -3,7 +3,6 @@ package dev.tidemark.commit.change;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.Update;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param keyBounds by table id, the bounds of the keys in {@code chunks} and {@code reference}
  * @param newKeyBounds the same for the keys that must be checked for uniqueness
  * @param rowCount the addition to the statement's row count
- * @param viewInputs the sum of the updates to the target, with NULL in the columns that no immediate view reads
  */
 public record EncodedChanges(
         List<SequencerRequest.ChunkData> chunks,
@@ -23,5 +21,4 @@ public record EncodedChanges(
         Map<Integer, KeyBounds> keyBounds,
         Map<Integer, KeyBounds> newKeyBounds,
         long rowCount,
-        List<Row> returningRows,
-        List<Update> viewInputs) {}
+        List<Row> returningRows) {}

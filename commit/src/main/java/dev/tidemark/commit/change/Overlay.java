@@ -25,9 +25,6 @@ public final class Overlay {
     /** The changes of undone statements that are still visible. Savepoints nest, so the last is undone first. */
     private final List<UndoneChanges> undoneChanges = new ArrayList<>(0);
 
-    /** The tables that the statements write, even if they change no row at the moment. */
-    private final Set<Integer> targetTableIds = new HashSet<>(0);
-
     private int openCursorCount;
 
     private record UndoneChanges(int discardIndex, List<TableChanges> changes) {}
@@ -46,9 +43,6 @@ public final class Overlay {
     void applyStatement(int index, LiveStatement statement, List<TableChanges> changes) {
         applyChanges(changes);
         TableDefinition table = statement.getTargetTable();
-        if (table != null) {
-            targetTableIds.add(table.id());
-        }
         if (table != null && statement.isOnlyStaged() && !statement.hasReceivedError()) {
             unreadableTableIds.add(table.id());
         }
@@ -78,15 +72,8 @@ public final class Overlay {
         return !unreadableTableIds.contains(tableId);
     }
 
-    boolean mayChangeAny(List<Integer> tableIds) {
-        return tableIds.stream()
-                .anyMatch(tableId -> targetTableIds.contains(tableId) || changesByTable.containsKey(tableId));
-    }
-
     boolean isEmpty() {
-        return targetTableIds.isEmpty()
-                && unreadableTableIds.isEmpty()
-                && changesByTable.values().stream().allMatch(Map::isEmpty);
+        return unreadableTableIds.isEmpty() && changesByTable.values().stream().allMatch(Map::isEmpty);
     }
 
     /** Notes a cursor that reads this overlay while further statements run, and returns what it must call when it closes. */
@@ -103,7 +90,6 @@ public final class Overlay {
         Overlay copy = new Overlay();
         changesByTable.forEach((tableId, changes) -> copy.changesByTable.put(tableId, new LinkedHashMap<>(changes)));
         copy.unreadableTableIds.addAll(unreadableTableIds);
-        copy.targetTableIds.addAll(targetTableIds);
         return copy;
     }
 

@@ -9,7 +9,6 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.CorrectedCopy;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
-import dev.tidemark.dataflow.source.ImmediateCopy;
 import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -89,11 +88,6 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
         return ownUpdates.isEmpty()
                 ? changes
                 : new AdjustedCursor(changes, Set.of(), Updates.accumulate(spec, Cursors.consolidate(ownUpdates)));
-    }
-
-    @Override
-    public boolean isExact(ImmediateCopy copy, long timestamp) {
-        return !current.mayChangeAny(copy.getInputTableIds()) && committed.isExact(copy, timestamp);
     }
 
     @Override

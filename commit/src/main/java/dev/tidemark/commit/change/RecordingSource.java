@@ -4,7 +4,6 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
-import dev.tidemark.dataflow.source.ImmediateCopy;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -214,11 +213,6 @@ final class RecordingSource implements DataSource {
         return prefetchedChanges.lookUp(spec, changes) == null
                 ? UpdateCursor.of(changes)
                 : remote.readChanges(spec, afterTimestamp, timestamp);
-    }
-
-    @Override
-    public boolean isExact(ImmediateCopy copy, long timestamp) {
-        return remote.isExact(copy, timestamp);
     }
 
     @Override

@@ -19,25 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param steps the plan's operators in order. They are not merged, so a row fails here exactly if it fails in the dataflow.
  * @param minReferencedBytes smaller retractions of one page are staged as rows
- * @param viewColumns the columns of {@code target} that immediate views read, or null if it has no such view
  */
-public record RowLocalWrite(
-        List<Step> steps,
-        TableDefinition target,
-        int minReferencedBytes,
-        @Nullable List<Integer> viewColumns) {
-    public RowLocalWrite(List<Step> steps, TableDefinition target, int minReferencedBytes) {
-        this(steps, target, minReferencedBytes, null);
-    }
-
-    public RowLocalWrite withViews(ImmediateViews views) {
-        return new RowLocalWrite(
-                steps,
-                target,
-                minReferencedBytes,
-                views.hasInput(target.id()) ? views.listReadColumns(target.id()) : null);
-    }
-
+public record RowLocalWrite(List<Step> steps, TableDefinition target, int minReferencedBytes) {
     /** A predicate, or a tuple that replaces the row. It needs no statement context. */
     public record Step(Expression expression, boolean isFilter) {}
 

@@ -6,7 +6,6 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.DataSource;
-import dev.tidemark.dataflow.source.ImmediateCopy;
 import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -89,11 +88,6 @@ final class StatementInputs {
         @Override
         public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
             return Objects.requireNonNull(source).readChanges(spec, afterTimestamp, timestamp);
-        }
-
-        @Override
-        public boolean isExact(ImmediateCopy copy, long timestamp) {
-            return Objects.requireNonNull(source).isExact(copy, timestamp);
         }
 
         @Override

@@ -70,7 +70,7 @@ public final class Updates {
     }
 
     /** Sums the rows with identical keys. Like an {@link Accumulator}, it keeps apart 1.0 and 1.00. */
-    public static List<Update> sumAdditiveRows(List<Update> updates, int keyWidth) {
+    static List<Update> sumAdditiveRows(List<Update> updates, int keyWidth) {
         Map<Row, Row> rowsByKey = new LinkedHashMap<>();
         for (Update update : updates) {
             Row row = update.row();

@@ -25,8 +25,7 @@ public final class ValidatedSource extends ObservedSource {
 
     @Override
     protected UpdateCursor observeRead(ReadSpec spec, UpdateCursor updates) {
-        if (catalog.getTable(spec.tableId()).kind() == TableKind.BASE
-                || ImmediateViews.of(catalog).isCopyTable(spec.tableId())) {
+        if (catalog.getTable(spec.tableId()).kind() == TableKind.BASE) {
             reads.add(spec);
         }
         return updates;

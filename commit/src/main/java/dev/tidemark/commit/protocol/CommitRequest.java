@@ -48,26 +48,21 @@ public record CommitRequest(
      * @param live reads of dataflows that are still running on the gateway
      * @param validated reads of queries that only the gateway can evaluate again, so that a change to them is a mismatch
      * @param head present if a carried read is of the first rows of a selection
-     * @param views present if the request is not staged, and a statement targets an input of an immediate view
      */
     public record Reads(
             Folding folding,
             CarriedReads carried,
             List<ReadSpec> live,
             List<ReadSpec> validated,
-            @Nullable QueueHead head,
-            @Nullable ViewChanges views) {
+            @Nullable QueueHead head) {
         public Reads(Folding folding, CarriedReads carried, List<ReadSpec> live, List<ReadSpec> validated) {
-            this(folding, carried, live, validated, null, null);
+            this(folding, carried, live, validated, null);
         }
 
         /** Returns the specs of all reads that the statements depend on. */
         public List<ReadSpec> listDependencies() {
             List<ReadSpec> specs = new ArrayList<>(live);
             specs.addAll(validated);
-            if (views != null) {
-                views.lookups().decode().forEach(read -> specs.add(read.spec()));
-            }
             for (CarriedRead read : carried.decode()) {
                 if (!WorkingSet.isHint(read.spec())) {
                     specs.add(read.spec());

@@ -8,7 +8,6 @@ import dev.tidemark.core.WorkBudget;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,15 +203,6 @@ final class ChangeRing {
         }
         return new RowChange(
                 key, getChange(oldest).readOldRow(), getChange(newest).readNewRow());
-    }
-
-    /** Visits every change of {@code key} from {@code minSequence} on, which must be in the ring. */
-    void visitChanges(int tableId, Bytes key, long minSequence, Consumer<EncodedChange> visitor) {
-        for (long sequence = findNewest(tableId, key, minSequence);
-                sequence != NONE;
-                sequence = findKey(slots[getSlot(sequence) + PREVIOUS_IN_BUCKET], tableId, key, minSequence)) {
-            visitor.accept(getChange(sequence));
-        }
     }
 
     /** Returns a view of a change, which is valid until the next one is appended. */

@@ -22,7 +22,6 @@ import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.Program;
 import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.commit.protocol.SequencerRequest;
-import dev.tidemark.commit.protocol.ViewChanges;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -34,7 +33,6 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.catalog.TableKind;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -140,21 +138,18 @@ final class FoldEvaluator {
             if (hasConflict(request.reads().validated(), request, catalog, budgets)) {
                 return null;
             }
-            Result folded = !mayHaveConflict(request, catalog, budgets)
-                    ? Result.ofUnchanged(request)
-                    : budgets.evaluation().<@Nullable Result>run(() -> {
-                        Result result = switch (request.reads().folding()) {
-                            case BY_ROW -> foldByRow(request, catalog, timestamp, budgets);
-                            case REEVALUATE -> reevaluateRequest(request, catalog, timestamp, budgets);
-                            case LINEAR -> foldLinear(request, state, timestamp, budgets);
-                            case NONE -> null;
-                        };
-                        return result == null || changesValidatedRead(request, result, budgets) ? null : result;
-                    });
-            return folded == null
-                    ? null
-                    : new ViewDeltaFold(tail, request, state, budgets)
-                            .addDeltas(folded, new TailFilter(tail, request.readTimestamp(), budgets.scan()));
+            if (!mayHaveConflict(request, catalog, budgets)) {
+                return Result.ofUnchanged(request);
+            }
+            return budgets.evaluation().<@Nullable Result>run(() -> {
+                Result result = switch (request.reads().folding()) {
+                    case BY_ROW -> foldByRow(request, catalog, timestamp, budgets);
+                    case REEVALUATE -> reevaluateRequest(request, catalog, timestamp, budgets);
+                    case LINEAR -> foldLinear(request, state, timestamp, budgets);
+                    case NONE -> null;
+                };
+                return result == null || changesValidatedRead(request, result, budgets) ? null : result;
+            });
         } catch (TooLargeException | WorkBudget.ExhaustedException | SqlException e) {
             return null;
         } catch (RuntimeException | StackOverflowError e) {
@@ -191,10 +186,7 @@ final class FoldEvaluator {
     }
 
     private boolean mayHaveChanged(CommitRequest request, WorkBudget scanBudget) {
-        TailFilter filter = new TailFilter(tail, request.readTimestamp(), scanBudget);
-        return request.reads().carried().mayHaveChanged(filter)
-                || (request.reads().views() instanceof ViewChanges views
-                        && views.lookups().mayHaveChanged(filter));
+        return request.reads().carried().mayHaveChanged(new TailFilter(tail, request.readTimestamp(), scanBudget));
     }
 
     private void recordConflict(TableDefinition table, List<Update> updates) {
@@ -262,11 +254,7 @@ final class FoldEvaluator {
                 recordConflict(table, updates);
             }
             updateCount += updates.size();
-            changesByRead.put(
-                    spec,
-                    table.kind() == TableKind.ACCUMULATION && !updates.isEmpty()
-                            ? ViewDeltaFold.replaceSums(read.rows(), updates, table)
-                            : updates);
+            changesByRead.put(spec, updates);
         }
         if (!headReads.isEmpty()) {
             // The changes of the replaced reads were not counted, and 0 would mean that the request is valid as it was.

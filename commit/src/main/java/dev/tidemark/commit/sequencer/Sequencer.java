@@ -227,7 +227,7 @@ public final class Sequencer {
             return handleMismatch(pending, isResumed);
         }
         if (origin == Origin.GATEWAY && foldEvaluator.isValidByHashes(request)) {
-            return commitUnlessDeferred(pending, ViewDeltaFold.addSentDeltas(request));
+            return commitUnlessDeferred(pending, FoldEvaluator.Result.ofUnchanged(request));
         }
         if (origin == Origin.GATEWAY && mustQueueFold(request)) {
             metrics.queuedFolds().increment();

@@ -14,14 +14,12 @@ import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.catalog.TableKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +53,7 @@ final class Tail {
         ring = new ChangeRing(maxBytes, this::invalidateTable);
     }
 
-    /** Appends the remaining changes of {@code changes}. */
+    /** Appends the remaining changes of {@code changes}. An additive one only invalidates its table. */
     void appendChanges(long timestamp, ChangeCursor changes) {
         TableTail table = null;
         int tableId = 0;
@@ -64,7 +62,11 @@ final class Tail {
                 tableId = changes.getTableId();
                 table = getTable(tableId);
             }
-            table.newestSequence = ring.append(timestamp, changes, table.newestSequence);
+            if (changes.isAdditive()) {
+                invalidateTable(tableId, timestamp);
+            } else {
+                table.newestSequence = ring.append(timestamp, changes, table.newestSequence);
+            }
         }
     }
 
@@ -193,19 +195,7 @@ final class Tail {
 
     private List<Update> selectRetainedUpdates(
             ReadSpec spec, TableDefinition definition, long minSequence, WorkBudget scanBudget) {
-        // The changes of an accumulation table are additions, all of which count.
-        boolean isAdditive = definition.kind() == TableKind.ACCUMULATION;
-        Set<Bytes> keys = isAdditive
-                ? Updates.findPrimaryKeys(spec, definition)
-                : findKeysByEquality(spec.condition(), definition, minSequence, scanBudget);
-        if (keys != null && isAdditive) {
-            List<Update> additions = new ArrayList<>();
-            keys.forEach(key -> ring.visitChanges(spec.tableId(), key, minSequence, change -> {
-                scanBudget.chargeSteps(FoldBudgets.STEPS_PER_CHANGE);
-                additions.add(new Update(Objects.requireNonNull(change.readNewRow()), 1));
-            }));
-            return additions;
-        }
+        Set<Bytes> keys = findKeysByEquality(spec.condition(), definition, minSequence, scanBudget);
         if (keys != null) {
             return lookUp(spec, keys, minSequence, Updates.findPrimaryKeys(spec, definition) != null);
         }

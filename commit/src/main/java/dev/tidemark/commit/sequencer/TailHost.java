@@ -13,7 +13,6 @@ import dev.tidemark.core.Update;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.DataSource;
-import dev.tidemark.dataflow.source.ImmediateCopy;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
@@ -56,12 +55,6 @@ final class TailHost implements TransactionHost, DataSource {
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
         throw new TooLargeException();
-    }
-
-    /** A request carries rows of a copy only if it was exact at the read timestamp, and without them the fold ends. */
-    @Override
-    public boolean isExact(ImmediateCopy copy, long timestamp) {
-        return true;
     }
 
     @Override

@@ -2,11 +2,9 @@ package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.source.ImmediateCopy;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
-import dev.tidemark.sql.catalog.ImmediateShape;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
@@ -115,25 +113,6 @@ final class FragmentCopies {
                             new ReadSpec.StoredAccumulation(
                                     copy.id(), toStoredCondition(condition), bindFilter(context))));
         });
-        return restoreKeyOrder(additiveRows);
-    }
-
-    /** Returns the read of the copy's table if the fragment is immediate, which falls back to {@code definition}, and otherwise {@code definition}. */
-    Node preferImmediateCopy(Node definition) {
-        ImmediateShape shape = fragment.findImmediateShape();
-        if (shape == null) {
-            return definition;
-        }
-        Node stored = new ScanNode(access, (condition, context) -> {
-            boolean isByKey = condition instanceof KeyCondition.Equal equal
-                    && equal.columns().size() == fragment.keyWidth();
-            return new ReadSpec(copy.id(), toStoredCondition(condition), isByKey ? null : bindFilter(context), null);
-        });
-        return new ImmediateFragmentNode(
-                definition, restoreKeyOrder(stored), new ImmediateCopy(copy.id(), shape.listTableIds()));
-    }
-
-    private Node restoreKeyOrder(Node additiveRows) {
         return new LinearNode(additiveRows) {
             @Override
             UpdateCursor transformUpdates(UpdateCursor updates, Execution execution) {

@@ -59,9 +59,8 @@ final class ViewScanCompiler {
     }
 
     private Node compileAdditiveRows(List<Integer> keyColumns) {
-        if (fragment.isAggregateOfTable()) {
-            FragmentCopies copies = new FragmentCopies(fragment, scan, keyColumns);
-            return copies.preferImmediateCopy(copies.createLocalScan(scan));
+        if (fragment.local() && fragment.layout() != null) {
+            return new FragmentCopies(fragment, scan, keyColumns).createLocalScan(scan);
         }
         Node definition = compileDefinition(scan.rows(), keyColumns);
         boolean indexed = analysis.isIndexedEvaluation(scan.rows());
@@ -80,9 +79,6 @@ final class ViewScanCompiler {
         if (fragment.local()) {
             // Stored rows hold only committed data.
             return new SnapshotChoiceNode(definition, copies.createLocalScan(scan));
-        }
-        if (fragment.findImmediateShape() != null) {
-            return copies.preferImmediateCopy(definition);
         }
         Supplier<Node> allRows =
                 Suppliers.memoize(() -> compileDefinition(Optimizer.replan(fragment.rows(), catalog), List.of()));

@@ -57,11 +57,6 @@ public interface DataSource {
         return null;
     }
 
-    /** Returns whether the rows of {@code copy} in this source agree with those of its inputs, from {@code timestamp} on. */
-    default boolean isExact(ImmediateCopy copy, long timestamp) {
-        return servesCommittedHistory() && copy.isBuilt(this, timestamp);
-    }
-
     /** Returns whether several threads may open cursors at the same time, and each use its own. */
     default boolean isThreadSafe() {
         return false;

@@ -5,12 +5,10 @@ import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.StatementOutput;
-import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.commit.protocol.SequencerResponse;
-import dev.tidemark.commit.protocol.ViewChanges;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -154,13 +152,6 @@ final class CommitRound {
 
     /** Returns the result, or null after catching up for another attempt. */
     private @Nullable RoundResult attemptCommit() {
-        ViewChanges views;
-        try {
-            views = live.isStaged() ? null : ViewChangeBuilder.build(live, state.getSource(), services.limits());
-        } catch (TooLargeException _) {
-            live.startStaging();
-            return null;
-        }
         QueueHead head = QueueHeadReader.describeHead(live, state.getSource(), holdsReservation);
         CommitRequest request = RequestBuilder.build(
                 workspace,
@@ -169,7 +160,6 @@ final class CommitRound {
                 newCatalog,
                 chooseReservation(head != null),
                 head,
-                views,
                 this::needsUpload);
         state.setPhase(Progress.Phase.COMMITTING);
         state.countAttempt();

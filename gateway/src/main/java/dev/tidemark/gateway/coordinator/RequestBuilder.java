@@ -18,7 +18,6 @@ import dev.tidemark.commit.protocol.CommitRequest.StatementRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.Program;
 import dev.tidemark.commit.protocol.QueueHead;
-import dev.tidemark.commit.protocol.ViewChanges;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
@@ -30,7 +29,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the current state of a {@link Workspace} as a commit request. */
@@ -45,7 +43,6 @@ final class RequestBuilder {
             @Nullable Catalog newCatalog,
             CommitRequest.@Nullable ReservationRequest reservation,
             @Nullable QueueHead head,
-            @Nullable ViewChanges views,
             Predicate<PlanDigest> needsUpload) {
         LiveTransaction live = workspace.getLive();
         List<@Nullable Selection> selections = findSelections(live);
@@ -78,7 +75,7 @@ final class RequestBuilder {
                 live.getTimestamp(),
                 live.getCatalog().version(),
                 arrivalTimestamp,
-                describeReads(workspace, folding, head, views),
+                describeReads(workspace, folding, head),
                 statements,
                 plans.isEmpty() ? Map.of() : plans,
                 live.getError(),
@@ -109,8 +106,7 @@ final class RequestBuilder {
         return live.isStaged() && isLinear(live) ? Folding.LINEAR : Folding.NONE;
     }
 
-    private static CommitRequest.Reads describeReads(
-            Workspace workspace, Folding folding, @Nullable QueueHead head, @Nullable ViewChanges views) {
+    private static CommitRequest.Reads describeReads(Workspace workspace, Folding folding, @Nullable QueueHead head) {
         LiveTransaction live = workspace.getLive();
         List<ReadSpec> validated = live.listStreamedReads();
         if (live.isSmall()) {
@@ -119,17 +115,11 @@ final class RequestBuilder {
                     CarriedReads.encode(live.getCarriedReads(), live.getCatalog()),
                     List.of(),
                     validated,
-                    head,
-                    views);
+                    head);
         }
-        if (live.isStaged()) {
-            StagedViewDeltas deltas = workspace.openStage().getViewDeltas();
-            deltas.flush();
-            validated = Stream.concat(validated.stream(), deltas.listLookups().stream())
-                    .toList();
-        }
+
         return new CommitRequest.Reads(
-                folding, CarriedReads.EMPTY, workspace.collectStatementReads().toSpecs(), validated, null, views);
+                folding, CarriedReads.EMPTY, workspace.collectStatementReads().toSpecs(), validated);
     }
 
     /** Returns the selection of each statement, which is null for a blind one, or null unless all can be folded by row. */

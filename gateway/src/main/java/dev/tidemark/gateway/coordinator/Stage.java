@@ -5,7 +5,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import dev.tidemark.commit.change.ChunkBuffers;
 import dev.tidemark.commit.change.EncodedChanges;
-import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.WriteExpansion;
@@ -19,7 +18,6 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
-import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayDeque;
@@ -73,7 +71,6 @@ final class Stage {
     private final int partitionCount;
     private final int chunkBytes;
     private final ChunkBuffers buffers;
-    private final StagedViewDeltas viewDeltas;
     private final Queue<PendingChunk> pendingChunks = new ArrayDeque<>();
     private final ReadSet newKeys = new ReadSet();
     private final Map<Integer, TableDefinition> newKeyTables = new TreeMap<>();
@@ -105,13 +102,7 @@ final class Stage {
             long sendNanos) {}
 
     /** {@code id} is that of an open stage without chunks. */
-    Stage(
-            Services services,
-            long id,
-            Supplier<Cancellation> cancellation,
-            MemoryContext parentMemory,
-            LiveTransaction live,
-            DataSource source) {
+    Stage(Services services, long id, Supplier<Cancellation> cancellation, MemoryContext parentMemory) {
         this.id = id;
         this.services = services;
         memory = parentMemory.createChild();
@@ -121,11 +112,6 @@ final class Stage {
         partitionCount = services.snapshots().getSnapshot().topology().getPartitionCount();
         chunkBytes = services.limits().chunkBytes();
         buffers = new ChunkBuffers(partitionCount, chunkBytes);
-        viewDeltas = new StagedViewDeltas(live, source, parentMemory, this::addViewDelta);
-    }
-
-    StagedViewDeltas getViewDeltas() {
-        return viewDeltas;
     }
 
     long getId() {
@@ -145,26 +131,6 @@ final class Stage {
         if (validatedTimestamp != 0 && update.diff() > 0) {
             addUnvalidatedKey(update);
         }
-        bufferUpdate(update);
-        viewDeltas.addUpdate(update);
-    }
-
-    /** A catch-up can correct the deltas of the first transaction after the second has begun. */
-    private void addViewDelta(TableUpdate addition, boolean isSecondPart) {
-        boolean wasSecondPart = inSecondPart;
-        switchPart(isSecondPart);
-        bufferUpdate(addition);
-        switchPart(wasSecondPart);
-    }
-
-    private void switchPart(boolean isSecondPart) {
-        if (inSecondPart != isSecondPart) {
-            flushChunks(0);
-            inSecondPart = isSecondPart;
-        }
-    }
-
-    private void bufferUpdate(TableUpdate update) {
         SequencerRequest.ChunkData chunk = buffers.add(update);
         if (chunk != null) {
             sendChunks(List.of(chunk));
@@ -304,7 +270,6 @@ final class Stage {
 
     /** Flushes, and waits until the workers have sorted the chunks, so that the commit does not stall their frontiers. */
     void prepareCommit() {
-        viewDeltas.flush();
         flushChunks();
         if (unpreparedBytes <= (long) MAX_UNPREPARED_CHUNK_COUNT * chunkBytes) {
             return;
@@ -316,8 +281,8 @@ final class Stage {
     /** Makes all further updates those of a second transaction, which commits at the timestamp after the first. */
     void beginSecondPart() {
         if (!inSecondPart) {
-            viewDeltas.beginSecondPart();
-            switchPart(true);
+            flushChunks(0);
+            inSecondPart = true;
         }
     }
 

@@ -2,7 +2,6 @@ package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ExecutablePlan;
-import dev.tidemark.commit.change.ImmediateViews;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.ReadSet;
@@ -27,7 +26,6 @@ import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -132,7 +130,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     private Stage adoptStage(long stageId) {
-        Stage current = new Stage(services, stageId, state::getCancellation, limits.memory(), live, state.getSource());
+        Stage current = new Stage(services, stageId, state::getCancellation, limits.memory());
         stage = current;
         state.setStage(current);
         return current;
@@ -287,10 +285,9 @@ final class Workspace implements TransactionHost, AutoCloseable {
             ClusterSource.Scan scan, RowLocalWrite write, Consumer<EncodedChanges> listener) {
         SpillQueue unevaluatedRows = new SpillQueue();
         try {
-            scan.evaluateRemainingPages(write.withViews(ImmediateViews.of(live.getCatalog())), page -> {
+            scan.evaluateRemainingPages(write, page -> {
                 EncodedChanges changes = Objects.requireNonNull(page.changes());
                 openStage().addChanges(changes, live.getCatalog());
-                openStage().getViewDeltas().addViewInputs(write.target().id(), changes.viewInputs());
                 listener.accept(changes);
                 page.updates().forEach(unevaluatedRows::add);
             });
@@ -346,21 +343,12 @@ final class Workspace implements TransactionHost, AutoCloseable {
             if (plan != null && !isStillValid(plan, statements.get(index), catalog)) {
                 throw new PlanChangedException();
             }
-            if (plan != null
-                    && plan.getTargetTable() instanceof TableDefinition target
-                    && stage instanceof Stage current
-                    && !current.getViewDeltas().isValidFor(target.id(), catalog)) {
-                throw new PlanChangedException();
-            }
         }
         streamedStatements.forEach((plan, statement) -> {
             if (!isStillValid(plan, statement, catalog)) {
                 throw new PlanChangedException();
             }
         });
-        if (stage instanceof Stage current) {
-            current.getViewDeltas().setCatalog(catalog);
-        }
         live.setCatalog(catalog);
         state.setCatalog(catalog);
     }

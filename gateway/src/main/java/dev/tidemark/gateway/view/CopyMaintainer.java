@@ -11,7 +11,6 @@ import dev.tidemark.dataflow.operator.FragmentChanges;
 import dev.tidemark.dataflow.operator.MeteredSource;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
-import dev.tidemark.dataflow.source.ImmediateCopy;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.dataflow.source.ViewProgress;
 import dev.tidemark.gateway.coordinator.ClusterSource;
@@ -62,11 +61,6 @@ final class CopyMaintainer implements AutoCloseable {
     private long compiledVersion;
     private boolean needsRebuild;
     private boolean wasStepLarge;
-
-    /** The copy of an immediate fragment is built once. Writes add their deltas meanwhile, which commutes with that. */
-    private boolean isImmediate;
-
-    private boolean isBuilt;
     private DataflowLimits limits = DataflowLimits.DEFAULT;
 
     CopyMaintainer(
@@ -92,9 +86,6 @@ final class CopyMaintainer implements AutoCloseable {
 
     /** Brings the copy toward the latest timestamp. It reads the progress anew, so it may follow any failure. */
     void advanceCopy() {
-        if (isBuilt) {
-            return;
-        }
         limits = coordinator.getResources().openLimits(() -> cancellation);
         try (MemoryContext memory = limits.memory()) {
             memory.run(this::advanceWithinLimits);
@@ -110,18 +101,12 @@ final class CopyMaintainer implements AutoCloseable {
         ClusterSource source =
                 coordinator.openSource(cancellation).withCatalog(catalog).withMemory(limits.memory());
         OptionalLong progress = ViewProgress.readProgress(source, copy.id(), timestamp);
-        isImmediate = catalog.getFragment(fragmentId).findImmediateShape() != null;
-        if (progress.orElse(0) == ImmediateCopy.BUILT) {
-            isBuilt = true;
-            releaseHistory();
-            return;
-        }
         OptionalLong suspension = ViewProgress.decodeSuspension(progress);
         if (suspension.isPresent() && timestamp - suspension.getAsLong() < SUSPENSION_MICROS) {
             releaseHistory();
             return;
         }
-        boolean isRebuild = progress.isEmpty() || suspension.isPresent() || needsRebuild || isImmediate;
+        boolean isRebuild = progress.isEmpty() || suspension.isPresent() || needsRebuild;
         try {
             holdHistory(isRebuild ? timestamp : progress.getAsLong());
             if (isRebuild) {
@@ -224,7 +209,6 @@ final class CopyMaintainer implements AutoCloseable {
     }
 
     private void commitRows(UpdateCursor additiveRows, WideningGuard guard, OptionalLong progress, long timestamp) {
-        long newProgress = isImmediate ? ImmediateCopy.BUILT : timestamp;
         try (additiveRows) {
             List<Update> firstBatch = additiveRows.next();
             if (firstBatch != null) {
@@ -236,9 +220,9 @@ final class CopyMaintainer implements AutoCloseable {
                             rowCount.increment();
                             output.add(update);
                         });
-                writer.commitRows(copy.id(), counted, progress, newProgress);
-            } else if (progress.isEmpty() || timestamp - progress.getAsLong() >= MAX_IDLE_LAG_MICROS || isImmediate) {
-                writer.compareAndSet(copy.id(), progress, newProgress);
+                writer.commitRows(copy.id(), counted, progress, timestamp);
+            } else if (progress.isEmpty() || timestamp - progress.getAsLong() >= MAX_IDLE_LAG_MICROS) {
+                writer.compareAndSet(copy.id(), progress, timestamp);
             } else {
                 return;
             }

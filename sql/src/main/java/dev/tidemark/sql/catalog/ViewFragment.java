@@ -33,19 +33,6 @@ public record ViewFragment(
         return layout == null ? table.columns().size() : layout.groupWidth();
     }
 
-    /** Returns the definition if writes maintain the copies, and otherwise null. */
-    public @Nullable ImmediateShape findImmediateShape() {
-        return local ? null : ImmediateShape.find(rows, layout);
-    }
-
-    /** Returns whether the fragment is an aggregate over one table, which a read can describe in terms of that table. */
-    public boolean isAggregateOfTable() {
-        return layout != null
-                && (local
-                        || (findImmediateShape() instanceof ImmediateShape shape
-                                && shape.inputs().size() == 1));
-    }
-
     /** Returns the number of columns of an additive row. */
     public int getAdditiveWidth() {
         return rows.types().size() + 1;

@@ -181,7 +181,7 @@ public final class PlanAnalysis {
     }
 
     private boolean isLocalAggregate(Plan.ViewScan scan) {
-        return catalog.getFragment(scan.fragmentId()).isAggregateOfTable();
+        return isAggregate(scan) && catalog.getFragment(scan.fragmentId()).local();
     }
 
     /** The keys must be columns of the base table, because each read also names its rows in that table. */

@@ -5,7 +5,6 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.ImmediateShape;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.catalog.ViewFragment;
@@ -148,9 +147,7 @@ final class FragmentPlanner {
                 rows,
                 keyWidth,
                 layout,
-                !requiresTable
-                        && ImmediateShape.find(rows, layout) == null
-                        && LinearPlan.collapse(rows).source() instanceof Plan.Scan));
+                !requiresTable && LinearPlan.collapse(rows).source() instanceof Plan.Scan));
         return new Plan.ViewScan(id, new AccessPath.Full(), null, rows, groupWidth, types);
     }
 

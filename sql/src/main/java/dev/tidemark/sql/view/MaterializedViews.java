@@ -111,7 +111,7 @@ public final class MaterializedViews {
             KeyTracer.traceColumns(view.plan(), List.of(0)).forEach(this::requireKey);
         }
         for (ViewFragment fragment : view.listFragments()) {
-            if (!fragment.local() && !fragment.isAggregateOfTable()) {
+            if (!fragment.local()) {
                 KeyTracer.listLookups(fragment.rows(), true).forEach(this::requireKey);
                 requireInputKey(fragment, fragment.table().indexes().getFirst().columns());
             }
@@ -123,8 +123,7 @@ public final class MaterializedViews {
                         .computeIfAbsent(target.relationId(), _ -> new TreeSet<>(LONGEST_FIRST))
                         .add(target.columns())
                 && target.isFragment()
-                && !getFragment(target.relationId()).local()
-                && !getFragment(target.relationId()).isAggregateOfTable()) {
+                && !getFragment(target.relationId()).local()) {
             requireInputKey(getFragment(target.relationId()), target.columns());
         }
     }

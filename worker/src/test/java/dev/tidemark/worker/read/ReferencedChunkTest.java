@@ -168,7 +168,6 @@ class ReferencedChunkTest {
                         Map.of(),
                         Map.of(),
                         0,
-                        List.of(),
                         List.of()));
     }
 
