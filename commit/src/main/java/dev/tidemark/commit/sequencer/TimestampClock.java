@@ -5,7 +5,7 @@ package dev.tidemark.commit.sequencer;
  *
  * <p>After a backward jump of the wall clock, or an election of a leader whose clock is behind, timestamps would otherwise
  * stand almost still until the wall clock reached them. So would everything that waits for a later timestamp, such as the
- * lease of view maintenance and subscriptions. At half speed, the wall clock catches up in twice the length of the jump.
+ * heartbeats of view maintenance and subscriptions. At half speed, the wall clock catches up in twice the length of the jump.
  */
 final class TimestampClock {
     private final SequencerClock clock;

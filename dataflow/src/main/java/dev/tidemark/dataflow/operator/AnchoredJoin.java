@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
@@ -56,16 +57,16 @@ record AnchoredJoin(
     /** The heap of one anchor and of its key in a read. */
     static final int ANCHOR_BYTES = 256;
 
-    private static final int FACT_READ_BYTES = 1024;
-
     /** Memoizes {@link #unpackAnchors}, which is otherwise the only part of a statement that is linear in the anchors. */
     private static final Cache<PackedAnchors, Anchors> UNPACKED = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(Runtime.getRuntime().maxMemory() / 256)
             .<PackedAnchors, Anchors>weigher(
-                    (packed, unpacked) -> 4 * packed.value().getLength()
-                            + ANCHOR_BYTES * unpacked.rows().size()
-                            + FACT_READ_BYTES * (1 + unpacked.reads().size()))
+                    (packed, unpacked) -> Ints.saturatedCast(4L * packed.value().getLength()
+                            + (long) ANCHOR_BYTES * (1 + unpacked.rows().size())
+                            + unpacked.reads().stream()
+                                    .mapToLong(read -> read.spec().estimateHeapBytes())
+                                    .sum()))
             .build();
 
     private record PackedAnchors(Object memoKey, Bytes value) {}

@@ -1,6 +1,7 @@
 package dev.tidemark.dataflow.source;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
@@ -20,6 +21,9 @@ public record ReadSpec(
         KeyCondition condition,
         @Nullable Expression filter,
         @Nullable Reduction reduction) {
+    private static final long KEY_OVERHEAD_BYTES = 48;
+    private static final long HEAP_BYTES_PER_ENCODED_BYTE = 6;
+
     public static ReadSpec of(int tableId, KeyCondition condition) {
         return new ReadSpec(tableId, condition, null, null);
     }
@@ -30,6 +34,14 @@ public record ReadSpec(
 
     public ReadSpec withReduction(@Nullable Reduction newReduction) {
         return new ReadSpec(tableId, condition, filter, newReduction);
+    }
+
+    /** Returns the approximate heap size, for a cache that retains it. Constants and keys can be of any size. */
+    public long estimateHeapBytes() {
+        long keyCount =
+                condition instanceof KeyCondition.Equal equal ? equal.keys().size() : 0;
+        return KEY_OVERHEAD_BYTES * keyCount
+                + HEAP_BYTES_PER_ENCODED_BYTE * Codec.of(ReadSpec.class).encode(this).length;
     }
 
     /** Work that replicas do on the selected rows before they send them. */

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * appends to it, while any number select from it without a lock.
  */
 final class ChangeWindow {
-    /** The objects that hold a change and index it. */
-    private static final int CHANGE_OVERHEAD_BYTES = 160;
+    /** The objects that hold a change, and index it twice. */
+    private static final int CHANGE_OVERHEAD_BYTES = 288;
 
     /** Changes are discarded a segment at a time. A segment takes about the window's size divided by this. */
     private static final int SEGMENT_COUNT = 8;

@@ -33,8 +33,8 @@ final class ResultCache {
     private static final int MEMORY_DIVISOR = 16;
 
     private static final int MAX_RESULT_BYTES = 256 << 10;
-    private static final int ENTRY_BYTES = 640;
-    private static final int KEY_BYTES = 64;
+    private static final int ENTRY_BYTES = 320;
+
     private static final int MAX_FIRST_ROW_COUNT = 128;
 
     /** With more changes than the cost of its read times this, a result is read again. */
@@ -42,7 +42,7 @@ final class ResultCache {
 
     private static final KeyCondition.Equal ALL_ROWS = new KeyCondition.Equal(List.of(), Set.of(Bytes.EMPTY));
 
-    private final Cache<Object, Entry> entries;
+    private final Cache<ReadSpec, Entry> entries;
     private final RecentChanges changes;
     private final LongAdder hitCount = new LongAdder();
 
@@ -70,7 +70,8 @@ final class ResultCache {
         entries = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(pool.getCapacityBytes() / MEMORY_DIVISOR)
-                .<Object, Entry>weigher((_, entry) -> Ints.saturatedCast(ENTRY_BYTES + entry.keyBytes + entry.rowBytes))
+                .<ReadSpec, Entry>weigher(
+                        (_, entry) -> Ints.saturatedCast(ENTRY_BYTES + entry.keyBytes + entry.rowBytes))
                 .build();
     }
 
@@ -135,7 +136,8 @@ final class ResultCache {
         /** For first rows, it is exact and has one more row, so that most deletions leave enough. */
         private final ReadSpec cachedSpec;
 
-        private final Object key;
+        /** For a stored aggregate, it is the much smaller read of the stored rows. */
+        private final ReadSpec key;
 
         Lookup(
                 ReadSpec spec,
@@ -151,8 +153,9 @@ final class ResultCache {
             cachedSpec = spec.reduction() instanceof ReadSpec.TopRows top
                     ? spec.withReduction(new ReadSpec.TopRows(top.order(), top.limit() + 1, false))
                     : spec;
-            key = spec.reduction() instanceof ReadSpec.Accumulate accumulate && accumulate.stored() != null
-                    ? accumulate.stored()
+            key = spec.reduction() instanceof ReadSpec.Accumulate accumulate
+                            && accumulate.stored() instanceof ReadSpec.StoredAccumulation stored
+                    ? new ReadSpec(stored.accumulationId(), stored.condition(), stored.filter(), null)
                     : cachedSpec;
         }
 
@@ -241,16 +244,8 @@ final class ResultCache {
             if (entry != null && rowBytes <= entry.rowBytes) {
                 entry.result = result;
             } else if (rowBytes <= MAX_RESULT_BYTES) {
-                entries.put(key, new Entry(reader.getCatalogVersion(), estimateKeyBytes(), result));
+                entries.put(key, new Entry(reader.getCatalogVersion(), key.estimateHeapBytes(), result));
             }
-        }
-
-        private long estimateKeyBytes() {
-            return spec.condition() instanceof KeyCondition.Equal equal
-                    ? equal.keys().stream()
-                            .mapToLong(value -> KEY_BYTES + value.getLength())
-                            .sum()
-                    : 0;
         }
     }
 }

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -81,6 +82,22 @@ class ResultCacheTest {
         }
 
         assertThat(workerReadCount).isEqualTo(3);
+    }
+
+    @Test
+    void largeConstantsOfReadsCountTowardTheCapacity() {
+        int readCount = 64;
+        Expression text = new Expression.Constant("x".repeat(1 << 20), SqlType.TEXT);
+        Expression filter = new Expression.Comparison(ComparisonOperator.EQUAL, text, text);
+        for (int round = 0; round < 2; round++) {
+            for (int group = 0; group < readCount; group++) {
+                checkRead(
+                        new ReadSpec(1, FakeHistory.selectGroups(group), filter, new ReadSpec.TopRows(ORDER, 1, false)),
+                        STEP_MICROS);
+            }
+        }
+
+        assertThat(workerReadCount).isBetween(readCount * 3 / 2, 2 * readCount - 1);
     }
 
     private void checkRead(ReadSpec spec, long timestamp) {
