@@ -1,6 +1,7 @@
 package dev.tidemark.systemtests;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static dev.tidemark.systemtests.ProductClasses.CLASSES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +22,11 @@ class ModuleOrderTest {
             laterModules.add("workload");
             assertIndependent(PRODUCT_MODULES.get(index), laterModules);
         }
+    }
+
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching("dev.tidemark.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

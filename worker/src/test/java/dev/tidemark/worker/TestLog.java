@@ -1,13 +1,13 @@
 package dev.tidemark.worker;
 
 import dev.tidemark.commit.change.EncodedChanges;
+import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.RowReference;
 import dev.tidemark.commit.format.Topology;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.sequencer.Batch;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
@@ -76,8 +76,7 @@ public final class TestLog implements LogFeed {
         changes.chunks()
                 .forEach(chunk -> addRecord(
                         chunk.partition(), new PartitionRecord.Chunk(stageId, chunk.tableId(), chunk.updates())));
-        if (changes.reference()
-                instanceof SequencerRequest.ChunkReference(int partition, int tableId, RowReference rows)) {
+        if (changes.reference() instanceof ChunkReference(int partition, int tableId, RowReference rows)) {
             addRecord(partition, new PartitionRecord.ReferencedChunk(stageId, tableId, rows));
         }
     }

@@ -1,9 +1,9 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.Topology;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -31,7 +31,7 @@ public final class ChunkBuffers {
     }
 
     /** Buffers {@code update}, and returns its chunk if that is now full. */
-    public SequencerRequest.@Nullable ChunkData add(TableUpdate update) {
+    public @Nullable ChunkData add(TableUpdate update) {
         int partition = Topology.getPartition(update.key(), partitionCount);
         ByteWriter writer = getWriter(update.tableId(), partition);
         extendKeyBounds(update.tableId(), update.key());
@@ -41,16 +41,16 @@ public final class ChunkBuffers {
     }
 
     /** Buffers the updates of {@code changes}, and passes the chunks that are now full to {@code consumer}. */
-    public void addChanges(EncodedChanges changes, Consumer<SequencerRequest.ChunkData> consumer) {
+    public void addChanges(EncodedChanges changes, Consumer<ChunkData> consumer) {
         changes.keyBounds().forEach((tableId, bounds) -> {
             extendKeyBounds(tableId, bounds.minKey());
             extendKeyBounds(tableId, bounds.maxKey());
         });
-        for (SequencerRequest.ChunkData part : changes.chunks()) {
+        for (ChunkData part : changes.chunks()) {
             ByteWriter writer = getWriter(part.tableId(), part.partition());
             bufferedBytes -= writer.getLength();
             writer.writeRaw(part.updates().getArray(), 0, part.updates().getLength());
-            SequencerRequest.ChunkData chunk = takeIfFull(writer, part.tableId(), part.partition());
+            ChunkData chunk = takeIfFull(writer, part.tableId(), part.partition());
             if (chunk != null) {
                 consumer.accept(chunk);
             }
@@ -58,13 +58,12 @@ public final class ChunkBuffers {
     }
 
     /** Returns the buffered updates, which stay buffered. */
-    public List<SequencerRequest.ChunkData> copyChunks() {
-        List<SequencerRequest.ChunkData> chunks = new ArrayList<>();
+    public List<ChunkData> copyChunks() {
+        List<ChunkData> chunks = new ArrayList<>();
         writersByTable.forEach((tableId, writers) -> {
             for (int partition = 0; partition < partitionCount; partition++) {
                 if (writers[partition].getLength() > 0) {
-                    chunks.add(new SequencerRequest.ChunkData(
-                            partition, tableId, Bytes.wrap(writers[partition].toByteArray())));
+                    chunks.add(new ChunkData(partition, tableId, Bytes.wrap(writers[partition].toByteArray())));
                 }
             }
         });
@@ -99,13 +98,12 @@ public final class ChunkBuffers {
     }
 
     /** Counts the contents of {@code writer} as buffered, unless it returns them. */
-    private SequencerRequest.@Nullable ChunkData takeIfFull(ByteWriter writer, int tableId, int partition) {
+    private @Nullable ChunkData takeIfFull(ByteWriter writer, int tableId, int partition) {
         if (writer.getLength() < chunkBytes) {
             bufferedBytes += writer.getLength();
             return null;
         }
-        SequencerRequest.ChunkData chunk =
-                new SequencerRequest.ChunkData(partition, tableId, Bytes.wrap(writer.toByteArray()));
+        ChunkData chunk = new ChunkData(partition, tableId, Bytes.wrap(writer.toByteArray()));
         if (writer.getLength() > 2L * chunkBytes) {
             // A wide row must not leave a large array behind in every partition.
             Objects.requireNonNull(writersByTable.get(tableId))[partition] = new ByteWriter(0);

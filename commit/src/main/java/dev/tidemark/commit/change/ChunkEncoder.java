@@ -1,8 +1,8 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.commit.format.ChunkData;
+import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.KeyBounds;
-import dev.tidemark.commit.protocol.SequencerRequest;
-import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -44,12 +44,12 @@ public final class ChunkEncoder {
     }
 
     /**
-     * Returns {@code page} with changes in place of the rows that it evaluates until {@code hasTimedOut}.
+     * Evaluates the rows of {@code page} until {@code hasTimedOut}.
      *
      * @param positions null if the rows cannot be staged by reference
      */
-    public static WorkerProtocol.Rows encodePage(
-            WorkerProtocol.Rows page,
+    public static EncodedPage encodePage(
+            List<Update> page,
             @Nullable ScanPositions positions,
             RowLocalWrite write,
             int partitionCount,
@@ -57,15 +57,13 @@ public final class ChunkEncoder {
         ChunkEncoder encoder = new ChunkEncoder(
                 write,
                 partitionCount,
-                positions == null ? null : new RetractionEncoder(write.target().id(), positions, page.updates()));
-        List<Update> remaining = encoder.encodeRows(page.updates(), hasTimedOut);
-        return new WorkerProtocol.Rows(
-                remaining,
-                List.of(),
-                page.unfinished(),
-                page.scannedRowCount(),
-                encoder.getChanges(write.minReferencedBytes()));
+                positions == null ? null : new RetractionEncoder(write.target().id(), positions, page));
+        List<Update> remaining = encoder.encodeRows(page, hasTimedOut);
+        return new EncodedPage(remaining, encoder.getChanges(write.minReferencedBytes()));
     }
+
+    /** The rows of a page that were not evaluated, and the changes of the others. */
+    public record EncodedPage(List<Update> remaining, EncodedChanges changes) {}
 
     /** Returns the rows that it has not evaluated. */
     private List<Update> encodeRows(List<Update> rows, BooleanSupplier hasTimedOut) {
@@ -121,9 +119,8 @@ public final class ChunkEncoder {
     }
 
     private EncodedChanges getChanges(int minReferencedBytes) {
-        List<SequencerRequest.ChunkData> chunks = buffers.copyChunks();
-        SequencerRequest.ChunkReference reference =
-                retractions == null ? null : retractions.finish(minReferencedBytes, chunks);
+        List<ChunkData> chunks = buffers.copyChunks();
+        ChunkReference reference = retractions == null ? null : retractions.finish(minReferencedBytes, chunks);
         return new EncodedChanges(
                 chunks, reference, buffers.getKeyBounds(), newKeyBounds, effect.getRowCount(), returningRows);
     }

@@ -1,7 +1,8 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.commit.format.ChunkData;
+import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.KeyBounds;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Row;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount the addition to the statement's row count
  */
 public record EncodedChanges(
-        List<SequencerRequest.ChunkData> chunks,
-        SequencerRequest.@Nullable ChunkReference reference,
+        List<ChunkData> chunks,
+        @Nullable ChunkReference reference,
         Map<Integer, KeyBounds> keyBounds,
         Map<Integer, KeyBounds> newKeyBounds,
         long rowCount,

@@ -1,9 +1,10 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.commit.format.ChunkData;
+import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.RowReference;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
@@ -42,7 +43,8 @@ final class RetractionEncoder {
     }
 
     /** Returns the retractions as a reference; or adds them to {@code chunks}, and returns null. */
-    SequencerRequest.@Nullable ChunkReference finish(int minReferencedBytes, List<SequencerRequest.ChunkData> chunks) {
+    @Nullable
+    ChunkReference finish(int minReferencedBytes, List<ChunkData> chunks) {
         if (retractedIndexes.isEmpty()) {
             return null;
         }
@@ -53,14 +55,14 @@ final class RetractionEncoder {
         int rowCount = positions.rowNumbers().getInt(lastIndex) - firstNumber + 1;
         if (updates.getLength() < minReferencedBytes
                 || rowCount > MAX_READ_ROWS_PER_RETRACTION * retractedIndexes.cardinality()) {
-            chunks.add(new SequencerRequest.ChunkData(positions.partition(), tableId, updates));
+            chunks.add(new ChunkData(positions.partition(), tableId, updates));
             return null;
         }
         BitSet skippedRows = new BitSet(rowCount);
         skippedRows.set(0, rowCount);
         retractedIndexes.stream()
                 .forEach(index -> skippedRows.clear(positions.rowNumbers().getInt(index) - firstNumber));
-        return new SequencerRequest.ChunkReference(
+        return new ChunkReference(
                 positions.partition(),
                 tableId,
                 new RowReference(

@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.CarriedRead;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.WorkingSet;
+import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
@@ -185,10 +186,7 @@ public record CommitRequest(
      * @param finalChunks the updates of the last transaction that were not appended yet
      */
     public record StageCommit(
-            long stageId,
-            int chunkCount,
-            Map<Integer, KeyBounds> keyBounds,
-            List<SequencerRequest.ChunkData> finalChunks) {}
+            long stageId, int chunkCount, Map<Integer, KeyBounds> keyBounds, List<ChunkData> finalChunks) {}
 
     /**
      * Asks for a reservation in case of a mismatch.

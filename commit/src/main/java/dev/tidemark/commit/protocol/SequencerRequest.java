@@ -1,7 +1,8 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.commit.format.ChunkData;
+import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.commit.format.RowReference;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
 import java.util.List;
@@ -53,10 +54,4 @@ public sealed interface SequencerRequest
 
     /** Appends a record that changes the topology or retention, drops a stage or fences a session. */
     record Propose(ControlRecord record) implements SequencerRequest {}
-
-    /** The staged updates of one table in one partition, as {@link LogFormat#writeUpdate} wrote them. */
-    record ChunkData(int partition, int tableId, Bytes updates) {}
-
-    /** Staged retractions of one table in one partition, which its replicas derive. */
-    record ChunkReference(int partition, int tableId, RowReference rows) {}
 }

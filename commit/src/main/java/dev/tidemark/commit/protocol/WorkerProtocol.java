@@ -1,5 +1,6 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.core.Bytes;
@@ -102,6 +103,11 @@ public final class WorkerProtocol {
         public Rows(
                 List<Update> updates, List<Long> timestamps, List<PartitionCursor> unfinished, long scannedRowCount) {
             this(updates, timestamps, unfinished, scannedRowCount, null);
+        }
+
+        /** Returns this page with changes in place of the rows that were evaluated. */
+        public Rows withChanges(ChunkEncoder.EncodedPage page) {
+            return new Rows(page.remaining(), List.of(), unfinished, scannedRowCount, page.changes());
         }
     }
 

@@ -1,6 +1,8 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.format.ChunkData;
+import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
@@ -10,7 +12,6 @@ import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.TransactionEnd;
 import dev.tidemark.commit.protocol.EncodedEffect;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
@@ -84,12 +85,12 @@ final class EntryWriter {
         });
     }
 
-    void appendChunks(long stageId, List<SequencerRequest.ChunkData> chunks) {
+    void appendChunks(long stageId, List<ChunkData> chunks) {
         chunks.forEach(chunk -> builder.addPart(
                 writer -> writer.addChunk(stageId, chunk), chunk.updates().getLength()));
     }
 
-    void appendReferences(long stageId, List<SequencerRequest.ChunkReference> references) {
+    void appendReferences(long stageId, List<ChunkReference> references) {
         references.forEach(reference -> builder.addPart(
                 writer -> writer.addReference(stageId, reference),
                 reference.rows().skippedRows().getLength()));
@@ -210,9 +211,7 @@ final class EntryWriter {
     }
 
     private void commitStage(
-            CommitRequest.StageCommit stage,
-            @Nullable Long firstPartTimestamp,
-            List<SequencerRequest.ChunkData> corrections) {
+            CommitRequest.StageCommit stage, @Nullable Long firstPartTimestamp, List<ChunkData> corrections) {
         ControlRecord.StageCommitted record = new ControlRecord.StageCommitted(stage.stageId(), firstPartTimestamp);
         appendChunks(record.getLastPartId(), stage.finalChunks());
         appendChunks(record.getLastPartId(), corrections);

@@ -16,12 +16,12 @@ import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.Program;
 import dev.tidemark.commit.protocol.QueueHead;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -69,7 +69,7 @@ final class FoldEvaluator {
     record Result(
             List<EncodedEffect> effects,
             @Nullable SqlError error,
-            List<SequencerRequest.ChunkData> corrections,
+            List<ChunkData> corrections,
             long foldedUpdateCount) {
         static Result ofUnchanged(CommitRequest request) {
             int succeededCount = request.statements().size() - (request.error() == null ? 0 : 1);

@@ -1,5 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
+import dev.tidemark.commit.format.ChunkData;
+import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
@@ -7,7 +9,6 @@ import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.EncodedEffect;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.log.LogEntry;
@@ -26,13 +27,13 @@ final class SectionWriter {
     /** By partition, the changes of a table whose record has not been started yet. All are 0 between calls. */
     private int[] changeCounts = new int[0];
 
-    void addReference(long stageId, SequencerRequest.ChunkReference reference) {
+    void addReference(long stageId, ChunkReference reference) {
         LogFormat.writePartitionRecord(
                 getSection(reference.partition()),
                 new PartitionRecord.ReferencedChunk(stageId, reference.tableId(), reference.rows()));
     }
 
-    void addChunk(long stageId, SequencerRequest.ChunkData chunk) {
+    void addChunk(long stageId, ChunkData chunk) {
         LogFormat.writePartitionRecord(
                 getSection(chunk.partition()), new PartitionRecord.Chunk(stageId, chunk.tableId(), chunk.updates()));
     }

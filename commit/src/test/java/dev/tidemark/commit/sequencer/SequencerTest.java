@@ -4,6 +4,8 @@ import static dev.tidemark.commit.sequencer.SequencerFixture.selectAll;
 import static dev.tidemark.commit.sequencer.SequencerFixture.selectKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.format.ChunkData;
+import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowReference;
@@ -206,7 +208,7 @@ class SequencerTest {
                         stageId,
                         0,
                         List.of(),
-                        List.of(new SequencerRequest.ChunkReference(
+                        List.of(new ChunkReference(
                                 0,
                                 SequencerFixture.TABLE.id(),
                                 new RowReference(timestamp, List.of(0), keys, keys, 0, Bytes.EMPTY, 1, 0, 0))),
@@ -451,7 +453,7 @@ class SequencerTest {
         log.submit(new SequencerRequest.AppendChunk(
                 stageId,
                 sequence,
-                List.of(new SequencerRequest.ChunkData(0, SequencerFixture.TABLE.id(), Bytes.EMPTY)),
+                List.of(new ChunkData(0, SequencerFixture.TABLE.id(), Bytes.EMPTY)),
                 List.of(),
                 false));
     }

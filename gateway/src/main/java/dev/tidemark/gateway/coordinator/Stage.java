@@ -8,6 +8,8 @@ import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.WriteExpansion;
+import dev.tidemark.commit.format.ChunkData;
+import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerRequest;
@@ -78,7 +80,7 @@ final class Stage {
     /** The keys that have gained a row since {@link #validatedTimestamp}, unless that is 0. */
     private final ListMultimap<TablePartition, Bytes> unvalidatedKeys = ArrayListMultimap.create();
 
-    private final List<SequencerRequest.ChunkReference> unsentReferences = new ArrayList<>();
+    private final List<ChunkReference> unsentReferences = new ArrayList<>();
     private final Set<Integer> unverifiedPartitions = new TreeSet<>();
     private @Nullable StagePreparation lastProgressCheck;
     private long uncheckedReferencedBytes;
@@ -131,7 +133,7 @@ final class Stage {
         if (validatedTimestamp != 0 && update.diff() > 0) {
             addUnvalidatedKey(update);
         }
-        SequencerRequest.ChunkData chunk = buffers.add(update);
+        ChunkData chunk = buffers.add(update);
         if (chunk != null) {
             sendChunks(List.of(chunk));
         }
@@ -155,7 +157,7 @@ final class Stage {
         limitMemory();
     }
 
-    private void addReference(SequencerRequest.ChunkReference reference) {
+    private void addReference(ChunkReference reference) {
         unsentReferences.add(reference);
         unverifiedPartitions.add(reference.partition());
         if (sumReferencedBytes(unsentReferences) >= (long) REFERENCED_CHUNKS_PER_REQUEST * chunkBytes) {
@@ -217,7 +219,7 @@ final class Stage {
         unsentReferences.clear();
     }
 
-    private static long sumReferencedBytes(List<SequencerRequest.ChunkReference> references) {
+    private static long sumReferencedBytes(List<ChunkReference> references) {
         return references.stream()
                 .mapToLong(reference -> reference.rows().byteCount())
                 .sum();
@@ -317,7 +319,7 @@ final class Stage {
 
     private void flushChunks(int maxBufferedBytes) {
         if (buffers.getBufferedBytes() > maxBufferedBytes) {
-            List<SequencerRequest.ChunkData> chunks = buffers.copyChunks();
+            List<ChunkData> chunks = buffers.copyChunks();
             int chunksPerRequest = (int) Math.max(1, (long) chunkBytes * chunks.size() / buffers.getBufferedBytes());
             buffers.clear();
             Lists.partition(chunks, chunksPerRequest).forEach(this::sendChunks);
@@ -325,15 +327,14 @@ final class Stage {
         awaitChunks(0);
     }
 
-    private void sendChunks(List<SequencerRequest.ChunkData> chunks) {
+    private void sendChunks(List<ChunkData> chunks) {
         long byteCount =
                 chunks.stream().mapToLong(chunk -> chunk.updates().getLength()).sum();
         waitForThrottle(byteCount);
         sendRequest(chunks, List.of(), byteCount);
     }
 
-    private void sendRequest(
-            List<SequencerRequest.ChunkData> chunks, List<SequencerRequest.ChunkReference> references, long byteCount) {
+    private void sendRequest(List<ChunkData> chunks, List<ChunkReference> references, long byteCount) {
         SequencerRequest.AppendChunk request =
                 new SequencerRequest.AppendChunk(id, chunkCount, chunks, references, inSecondPart);
         chunkCount = request.sequence() + 1;

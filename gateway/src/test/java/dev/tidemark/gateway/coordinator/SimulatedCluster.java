@@ -184,8 +184,8 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                 return page;
             }
             encodedPageCount++;
-            return ChunkEncoder.encodePage(
-                    page, store.locateRows(read, page), read.write(), PARTITION_COUNT, () -> false);
+            return page.withChanges(ChunkEncoder.encodePage(
+                    page.updates(), store.locateRows(read, page), read.write(), PARTITION_COUNT, () -> false));
         }
         if (message instanceof WorkerProtocol.PrepareStage) {
             return new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0);

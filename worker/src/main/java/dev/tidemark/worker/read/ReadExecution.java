@@ -96,12 +96,12 @@ final class ReadExecution {
             return rows;
         }
         long deadlineNanos = System.nanoTime() + EVALUATION_TIMEOUT_NANOS;
-        return ChunkEncoder.encodePage(
-                rows,
+        return rows.withChanges(ChunkEncoder.encodePage(
+                rows.updates(),
                 Objects.requireNonNull(trace).toPositions(request),
                 request.write(),
                 replicas.getPartitionCount(),
-                () -> System.nanoTime() - deadlineNanos > 0);
+                () -> System.nanoTime() - deadlineNanos > 0));
     }
 
     private @Nullable PageToken readPartition(PartitionReplica replica, @Nullable PageToken token) {

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.change.EncodedChanges;
+import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowReference;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
@@ -162,13 +162,7 @@ class ReferencedChunkTest {
     private void addReference(RowReference rows) {
         log.addEncodedChanges(
                 STAGE_ID,
-                new EncodedChanges(
-                        List.of(),
-                        new SequencerRequest.ChunkReference(0, ITEMS_ID, rows),
-                        Map.of(),
-                        Map.of(),
-                        0,
-                        List.of()));
+                new EncodedChanges(List.of(), new ChunkReference(0, ITEMS_ID, rows), Map.of(), Map.of(), 0, List.of()));
     }
 
     private void commitStage() {
