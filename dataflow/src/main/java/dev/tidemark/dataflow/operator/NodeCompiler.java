@@ -58,8 +58,13 @@ final class NodeCompiler {
                         compileSteps(ordered.steps()));
             case PhysicalPlan.OrderedScan _ ->
                 throw new IllegalArgumentException("an OrderedScan must be below an OrderedSteps");
-            case PhysicalPlan.ViewRead(Plan.ViewScan scan, List<Integer> keyColumns) ->
-                new ViewScanCompiler(this, catalog, scan, catalog.getFragment(scan.fragmentId())).compile(keyColumns);
+            case PhysicalPlan.ViewRead read ->
+                new ViewScanCompiler(
+                                this,
+                                catalog,
+                                read.scan(),
+                                catalog.getFragment(read.scan().fragmentId()))
+                        .compile(read);
             case PhysicalPlan.Union union ->
                 new UnionNode(union.inputs().stream().map(this::compile).toList());
             case PhysicalPlan.Ordinal ordinal -> compileOrdinal(ordinal);

@@ -9,9 +9,9 @@ import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.physical.PhysicalPlan;
 import dev.tidemark.sql.physical.PlanAnalysis;
-import dev.tidemark.sql.physical.TableRead;
-import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.physical.ViewReads;
 import dev.tidemark.sql.plan.AggregateLayout;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
@@ -20,7 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Chooses how a {@link Plan.ViewScan} is executed. */
+/** Creates the nodes of a {@link PhysicalPlan.ViewRead}, with the fallbacks for stored rows that are too old for a read. */
 final class ViewScanCompiler {
     /** With more keys than this, the changes of all groups are read, and filtered on the gateway. */
     private static final int MAX_FILTERED_KEY_COUNT = 256;
@@ -39,9 +39,11 @@ final class ViewScanCompiler {
         this.fragment = fragment;
     }
 
-    Node compile(List<Integer> keyColumns) {
+    Node compile(PhysicalPlan.ViewRead read) {
         int width = scan.types().size();
-        Node additiveRows = compileAdditiveRows(keyColumns);
+        Node additiveRows = read.inputs() == null
+                ? compileAdditiveRows(read.keyColumns())
+                : new ViewRowLimitNode(compiler.compile(read.inputs()), fragment);
         AggregateLayout layout = fragment.layout();
         Node output = layout == null
                 ? new RepeatRowsNode(additiveRows, width, fragment.keyWidth())
@@ -64,17 +66,6 @@ final class ViewScanCompiler {
         }
         Node definition = compileDefinition(scan.rows(), keyColumns);
         boolean indexed = analysis.isIndexedEvaluation(scan.rows());
-        // Without aggregates, indexes on the inputs that the reader's own filter selects by cost what they return.
-        boolean storedIsScanned = scan.access() instanceof AccessPath.Full;
-        boolean filterNarrowsInputs =
-                scan.filter() != null && indexed && (storedIsScanned || !analysis.isIndexedEvaluation(fragment.rows()));
-        if (filterNarrowsInputs && (fragment.layout() == null || storedIsScanned)) {
-            return definition;
-        }
-        // So does a look-up by keys.
-        if (!keyColumns.isEmpty() && (fragment.layout() == null || !hasCopyFor(keyColumns))) {
-            return definition;
-        }
         FragmentCopies copies = new FragmentCopies(fragment, scan, keyColumns);
         if (fragment.local()) {
             // Stored rows hold only committed data.
@@ -98,9 +89,8 @@ final class ViewScanCompiler {
 
     /** Compiles {@code rows}, some input rows of the fragment, into additive rows with a count of 1. */
     private Node compileDefinition(Plan rows, List<Integer> keyColumns) {
-        List<Expression> columns = new ArrayList<>(LinearPlan.createColumns(rows.types()));
-        columns.add(fragment.keyWidth(), new Expression.Constant(1L, SqlType.INT8));
-        return new ViewRowLimitNode(compiler.compile(new Plan.Project(rows, columns), keyColumns), fragment);
+        return new ViewRowLimitNode(
+                compiler.compile(ViewReads.createAdditiveRows(fragment, rows), keyColumns), fragment);
     }
 
     /** Returns the definition of the groups with {@code keys}. Planning it takes longer than a read that turns out not to need it. */
@@ -108,11 +98,6 @@ final class ViewScanCompiler {
         Supplier<Node> definition = Suppliers.memoize(
                 () -> compileDefinition(narrowScan(keyColumns, keys).rows(), List.of()));
         return execution -> definition.get().start(execution);
-    }
-
-    private boolean hasCopyFor(List<Integer> keyColumns) {
-        return !TableRead.findIndexPrefix(fragment.table(), scan.access(), keyColumns)
-                .isEmpty();
     }
 
     /** Returns a scan of at least the groups with {@code keys}, so that the changes of other groups stay on the replicas. */

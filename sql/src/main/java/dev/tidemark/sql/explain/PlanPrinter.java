@@ -4,6 +4,7 @@ import static dev.tidemark.sql.explain.ExplainNode.formatExpression;
 import static dev.tidemark.sql.explain.ExplainNode.formatList;
 
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
@@ -154,14 +155,19 @@ public final class PlanPrinter {
 
     private ExplainNode describeViewRead(PhysicalPlan.ViewRead read) {
         Plan.ViewScan scan = read.scan();
-        return ScanPrinter.describeRead(
-                new TableRead(
-                        catalog.getFragment(scan.fragmentId()).table(),
-                        scan.access(),
-                        scan.filter(),
-                        read.keyColumns(),
-                        scan.types().size()),
-                List.of());
+        ViewFragment fragment = catalog.getFragment(scan.fragmentId());
+        TableRead rows = new TableRead(
+                fragment.table(),
+                scan.access(),
+                scan.filter(),
+                read.keyColumns(),
+                scan.types().size());
+        if (read.inputs() == null) {
+            return ScanPrinter.describeRead(rows, List.of())
+                    .withDetail(fragment.local() ? "Stored: in each partition" : "Stored: in a hidden table");
+        }
+        return ScanPrinter.describeRows(
+                rows, "Evaluate view " + fragment.table().name(), List.of(), List.of(describePlan(read.inputs())));
     }
 
     private static ExplainNode describeFilter(Expression predicate, ExplainNode input) {

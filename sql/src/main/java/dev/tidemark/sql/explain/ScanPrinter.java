@@ -55,13 +55,22 @@ final class ScanPrinter {
     private static ExplainNode createNode(
             TableRead read, String method, List<Integer> indexColumns, List<String> details) {
         String tableName = read.table().name();
-        ExplainNode node = new ExplainNode(
+        return describeRows(
+                read,
                 indexColumns.isEmpty()
                         ? "Full scan on " + tableName
                         : method + " on " + tableName + " using " + findIndexName(read.table(), indexColumns),
                 details,
-                List.of(),
-                Lists.transform(listNames(read), name -> tableName + "." + name));
+                List.of());
+    }
+
+    /** Returns an operator that has the columns and the filter of {@code read}. */
+    static ExplainNode describeRows(TableRead read, String title, List<String> details, List<ExplainNode> inputs) {
+        ExplainNode node = new ExplainNode(
+                title,
+                details,
+                inputs,
+                Lists.transform(listNames(read), name -> read.table().name() + "." + name));
         return read.filter() == null
                 ? node
                 : node.withDetail("Filter: " + formatExpression(listNames(read), read.filter()));

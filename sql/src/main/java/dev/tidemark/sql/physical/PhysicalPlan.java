@@ -53,8 +53,11 @@ public sealed interface PhysicalPlan {
     /** The scan below the {@link Step}s of an {@link OrderedSteps}. */
     record OrderedScan(TableRead read, List<SortKey> order) implements PhysicalPlan {}
 
-    /** The output of a view fragment, loaded by {@code keyColumns}. */
-    record ViewRead(Plan.ViewScan scan, List<Integer> keyColumns) implements PhysicalPlan {}
+    /** The output of a view fragment, loaded by {@code keyColumns}: from the additive rows of {@code inputs} if present, and else from its stored rows. */
+    record ViewRead(
+            Plan.ViewScan scan,
+            List<Integer> keyColumns,
+            @Nullable PhysicalPlan inputs) implements PhysicalPlan {}
 
     record Filter(PhysicalPlan input, Expression predicate, int width) implements Step {}
 

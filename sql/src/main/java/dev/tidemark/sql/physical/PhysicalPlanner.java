@@ -3,6 +3,7 @@ package dev.tidemark.sql.physical;
 import com.google.common.collect.Lists;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.optimizer.CorrelatedAccess;
@@ -116,8 +117,14 @@ public final class PhysicalPlanner {
                         ? planRewrite(plan, pushed, keyColumns, constant)
                         : makeResumable(plan, new TopKPlanner(this, catalog, topK).planLoad(keyColumns, input));
             case Plan.ViewScan scan -> {
-                PhysicalPlan read = new PhysicalPlan.ViewRead(scan, keyColumns);
-                yield catalog.getFragment(scan.fragmentId()).layout() == null ? read : makeResumable(plan, read);
+                ViewFragment fragment = catalog.getFragment(scan.fragmentId());
+                PhysicalPlan read = new PhysicalPlan.ViewRead(
+                        scan,
+                        keyColumns,
+                        ViewReads.readsInputs(scan, keyColumns, catalog)
+                                ? planLoad(ViewReads.createAdditiveRows(fragment, scan.rows()), keyColumns)
+                                : null);
+                yield fragment.layout() == null ? read : makeResumable(plan, read);
             }
         };
     }

@@ -180,7 +180,7 @@ public final class PlanAnalysis {
         return catalog.getFragment(scan.fragmentId()).layout() != null;
     }
 
-    private boolean isLocalAggregate(Plan.ViewScan scan) {
+    boolean isLocalAggregate(Plan.ViewScan scan) {
         return isAggregate(scan) && catalog.getFragment(scan.fragmentId()).local();
     }
 

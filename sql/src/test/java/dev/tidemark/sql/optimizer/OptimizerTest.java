@@ -96,6 +96,17 @@ class OptimizerTest {
     }
 
     @Test
+    void explainShowsWhetherAViewIsReadOrEvaluated() {
+        PlannerFixture views = fixture.copy();
+        views.applyDdl(
+                "CREATE MATERIALIZED VIEW docked AS SELECT s.dock, h.id FROM holds h JOIN shipments s ON s.id = h.shipment_id WHERE s.dock > 0");
+        assertThat(views.explainStatement("SELECT * FROM docked")).contains("Stored: in a hidden table");
+        assertThat(views.explainStatement("SELECT * FROM docked WHERE id = 1"))
+                .contains("Evaluate view docked", "Key lookup on holds using holds_pkey")
+                .doesNotContain("Full scan");
+    }
+
+    @Test
     void infersTheKeyOfASubqueryFromThatOfItsOuterQuery() {
         assertThat(
                         fixture.explainStatement(
