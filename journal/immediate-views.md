@@ -26,7 +26,7 @@ It covers sums, counts and averages over one table, and over an inner equality j
 | Own writes | A statement that follows a write to an input in its transaction evaluates the definition |
 
 It passed the checks of `dispatch` and `freight` with its sweep, 60 s of `workload run history` without faults, `ViewSimulationTest`
-and five of six system tests of views and guards. `ViewShapesTest` waits for every hidden table to be rebuilt, which these never are.
+and six of seven system tests of views and guards. `ViewShapesTest` waits for every hidden table to be rebuilt, which these never are.
 
 ## dispatch
 
@@ -72,7 +72,7 @@ already cache busy groups. They were not adopted:
   latency of plain corrections and of ingest, and those must not get slower.
 - **The cost of a point UPDATE has no bound.** It grows with the rows that its row joins, and past 8,192 of them it is staged.
 - **They replace nothing.** `max` over a join still needs anchors, other aggregates need the replicas' partial results, and other joins
-  need the maintainers. They would be a sixth strategy, of 1,500 lines, with a part in every path of a commit.
+  need the maintainers. They would be a sixth strategy, of 1,300 lines, with a part in every path of a commit.
 - A view becomes part of a write's plan. Creating one fails a running staged COPY with 40001.
 
 Still missing from the code: the joined rows of a stage do not spill, a group key above 4 MiB is not handled, and no migration converts
