@@ -88,6 +88,9 @@ final class Windows {
                     false,
                     call.filter() == null ? null : binder.bindCondition(call.filter(), "FILTER"),
                     resolved.types().getFirst());
+            if (aggregate.filter() instanceof Expression filter) {
+                aggregate = AggregateCall.mapCall(aggregate, deferred.createErrorDeferral(filter));
+            }
             bound = window.order().isEmpty()
                     ? new Call(window, aggregate, true)
                     : new Call(window, toRunningAggregate(aggregate), false);

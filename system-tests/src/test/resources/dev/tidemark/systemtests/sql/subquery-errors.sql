@@ -48,3 +48,13 @@ SELECT id FROM rates r WHERE CASE WHEN rate <> 0 THEN (SELECT count(*) FROM slot
 CREATE /* Tidemark only */ MATERIALIZED VIEW shares AS SELECT id, CASE WHEN rate <> 0 THEN (SELECT sum(s.amount / r.rate) FROM slots s WHERE s.id <= 12) END AS share FROM rates r
 TABLE shares
 UPDATE rates r SET zone = CASE WHEN rate <> 0 THEN (SELECT max(s.amount / r.rate) FROM slots s) END RETURNING *
+SELECT id, sum((SELECT max(s.amount / r.rate) FROM slots s)) FILTER (WHERE rate <> 0) OVER () FROM rates r
+SELECT id, sum((SELECT max(s.amount / r.rate) FROM slots s)) FILTER (WHERE rate <> 0) OVER (ORDER BY id) FROM rates r
+SELECT id, sum((SELECT max(s.amount / r.rate) FROM slots s)) FILTER (WHERE id > 1) OVER () FROM rates r
+SELECT id, CASE WHEN rate <> 0 THEN (SELECT max(s.amount / r.rate) FROM slots s) END, row_number() OVER (ORDER BY id) FROM rates r
+SELECT n, CASE WHEN n <> 0 THEN (SELECT max(rate / n) FROM rates) END FROM unnest(ARRAY[5, 0, 2, 0, 1]) n LIMIT 4
+SELECT r.id, s.id FROM rates r LEFT JOIN slots s ON CASE WHEN r.rate <> 0 THEN s.id = (SELECT max(i.id / r.rate) FROM slots i) END
+SELECT count(DISTINCT CASE WHEN rate <> 0 THEN (SELECT random() + 1 / r.rate FROM slots LIMIT 1) END) FROM rates r
+UPDATE rates SET rate = 0 WHERE id = 1
+UPDATE rates SET rate = 4 WHERE id = 3
+TABLE shares
