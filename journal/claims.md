@@ -40,8 +40,29 @@ tombstone in the memtable, and a reader whose snapshot was older than the last s
 A keyspace now keeps several ranges of different ages, and a memtable links its insertions by time, so that a scan starts at the first key inserted since.
 [Performance](../docs/performance.md) has the rate with that change; its gain was not measured by itself.
 
+## A second round
+
+[Scheduling folds](fold-scheduling.md#results) has the combined result on 32 vCPUs: `claim_task` went from about 6,500 to 10,200/s and its p99 from 342 to 78 ms, and `claim_sightings` from 8,500 to 12,200/s and
+its p99 from 807 to 420 ms. The figures below are single runs of one node with 256 sessions on four cores of a shared machine, and give only a direction.
+
+| Change | Reason | By itself |
+|---|---|---|
+| **No monitor around identity values** | A session that waited for a block held a monitor, whose waiters then passed one per round of a saturated event loop. Blocks then seemed to last long, and shrank | `claim_sightings`: 747 to 1,489/s, p99 5,046 to 490 ms |
+| Hand-over of reservations | The stale changes of all waiters overlap, so they reserved one by one, although only the first had anything to claim | Not measured alone. Of 67 first successors that committed, 66 had no change |
+| A reservation lasts through the call to the sequencer | 222 of 607 reservations with waiters or from a hand-over expired, with a timeout that counted only the catch-up | 809 to 747/s: no gain while the monitor dominated |
+| Resumed commits get the fold slice first | 16 of them ran per 256 new requests, which is the likely cause of the p99 of `claim_task` | Not measured alone |
+| The refill reads a hint and then a range, and arrives sorted | An exact read of 1,024 first rows took that many from each partition, and the sequencer sorted them on every resumption | From 12,288 rows read to about 3,100, by calculation |
+| A slack of 4 rows instead of 16 | Each carried row costs the workers and every fold | 3,329 to 3,173/s: within the noise |
+| Join keys completed from the filter | `NOT EXISTS (... yard_id = p.yard_id AND door = $1)` read the whole yard, although an index has both columns | 100 rows read become at most one |
+| The gateway's result cache also for plain index reads | Such a read asks every partition | **Dropped.** `claim_sightings` 1,020 to 1,171/s, but `update_from_join` 5,359 to 4,526 and `guard_not_exists` 7,754 to 5,032 |
+
+**Wrong guesses.** We blamed the p99 of `claim_sightings` first on the order of reservations, and then on their timeouts, and changed both before measuring where a slow statement spent its time.
+A trace of each attempt then showed 4 s before the *first* request, in statements that had read under 1 KB.
+
 ## What is left
 
-`claim_sightings` evaluates its whole group on the gateway and, after a conflict, again in the fold: 56% of the CPU time is on the gateways' event loops, and 5%
-on the sequencer. A hot trailer's group grows without bound, and past the fold's budget each claim of it takes a reservation. A fold that applies only the changes
-needs the operators' state in the sequencer, which no request carries.
+`claim_sightings` reads its whole group, and every partition seeks every key of the anti-join: 12 times the seeks of a single index. It evaluates that group on the gateway and, after a conflict, again in the
+fold. A hot trailer's group grows without bound. Ten times PostgreSQL would be about 18,000/s. A fold that applies only the changes needs the operators' state in the sequencer, which no request carries.
+
+The subquery guards and `update_from_join` stop near 30,000/s because the machine is full, and not the sequencer, which has 3 to 5% of the nodes' CPU time. Before the second round, index reads on the workers had 22 to 42%: each seeks in all 12 partitions,
+and then looks up each row. Their goals of 43,000 to 117,000/s leave 0.75 to 0.27 ms of CPU time per statement on 32 vCPUs, the generator included, where a point UPDATE already takes up to 0.44. An index that is partitioned by its own key would be the next step.

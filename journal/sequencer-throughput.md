@@ -132,6 +132,6 @@ bin/maven -q -pl gateway -am -DskipTests package dependency:copy-dependencies -D
 benchmark() { java -Xms4g -Xmx4g -XX:+UseZGC -XX:+UseCompactObjectHeaders -XX:+AlwaysPreTouch \
   -cp 'gateway/target/classes:gateway/target/test-classes:/tmp/benchmark-lib/*' \
   dev.tidemark.gateway.coordinator.SequencerBenchmark "$@"; }
-benchmark 1000 10            # milliseconds of load, and replays
-benchmark 500 10 HOT_ROW     # or UNIFORM_ATOMIC, UNIFORM_SPLIT
+benchmark 1000 10 15            # milliseconds of load, replays, and the age of the snapshots in ms
+benchmark 500 10 15 HOT_ROW     # or UNIFORM_ATOMIC, UNIFORM_SPLIT
 ```

@@ -105,14 +105,19 @@ final class EvaluationCosts {
 
     /** Returns the heap size of {@code value}, with the digits and the padding that only its text has. */
     private static long estimateBytes(@Nullable Object value) {
-        return switch (value) {
-            case PaddedText padded -> estimateBytes(padded.text()) + padded.spaceCount();
-            case Row row ->
-                Arrays.stream(row.getValues())
-                        .mapToLong(element -> BYTES_PER_STEP + estimateBytes(element))
-                        .sum();
-            case BigDecimal number -> Math.max(number.precision(), Math.abs((long) number.scale()));
-            case null, default -> Row.estimateValueBytes(value) - Row.estimateValueBytes(null);
-        };
+        // A fold measures every value of every row, and a pattern switch or a stream costs several times as much as these tests.
+        if (value instanceof Row row) {
+            long byteCount = 0;
+            for (Object element : row.getValues()) {
+                byteCount += BYTES_PER_STEP + estimateBytes(element);
+            }
+            return byteCount;
+        }
+        if (value instanceof PaddedText padded) {
+            return estimateBytes(padded.text()) + padded.spaceCount();
+        }
+        return value instanceof BigDecimal number
+                ? Math.max(number.precision(), Math.abs((long) number.scale()))
+                : Row.estimateValueBytes(value) - Row.estimateValueBytes(null);
     }
 }
