@@ -105,7 +105,8 @@ final class EvaluationCosts {
 
     /** Returns the heap size of {@code value}, with the digits and the padding that only its text has. */
     private static long estimateBytes(@Nullable Object value) {
-        // A fold measures every value of every row, and a pattern switch or a stream costs several times as much as these tests.
+        // A fold measures every value of every row, and a pattern switch or a stream costs several times as much as
+        // these tests.
         if (value instanceof Row row) {
             long byteCount = 0;
             for (Object element : row.getValues()) {
