@@ -138,7 +138,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
             adoptNewestTopology();
             reconcileSupervisors();
             waiters.expireWaiters();
-            reads.samplePageFaults();
+            context.pools().setForegroundLoad(reads.sampleLoad());
             checkpointServer.expireLeases();
             for (PartitionReplica replica : listOpenReplicas()) {
                 replica.runMaintenance();

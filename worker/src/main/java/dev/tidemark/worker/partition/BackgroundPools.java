@@ -3,10 +3,12 @@ package dev.tidemark.worker.partition;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.worker.store.MergePacer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -19,6 +21,11 @@ public final class BackgroundPools implements AutoCloseable {
     private static final long MIN_MEMTABLE_BYTES = 1 << 20;
     private static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
 
+    /** A commit may wait for a smaller sort, which must therefore not queue behind those of other stages. */
+    private static final long MAX_SMALL_SORT_BYTES = 512 << 10;
+
+    private static final int LIMITED_SORT_THREAD_DIVISOR = 4;
+
     /** Sorting chunks takes about this many times their size, with the buffers of one keyspace. */
     private static final int SORT_MEMORY_FACTOR = 3;
 
@@ -26,7 +33,8 @@ public final class BackgroundPools implements AutoCloseable {
     private static final long THREAD_MEMORY_BYTES = 48 << 20;
 
     private final ExecutorService apply;
-    final ExecutorService staging;
+    private final ExecutorService smallSorts;
+    private final ResizablePool largeSorts;
     final ExecutorService checkpoints;
     private final ExecutorService smallMerges;
     private final ExecutorService largeMerges;
@@ -38,6 +46,8 @@ public final class BackgroundPools implements AutoCloseable {
     private final int chunkMemoryBytes;
     private final Semaphore chunkMemory;
     private final AtomicLong unsortedBytes = new AtomicLong();
+    private final AtomicInteger checkpointWaiterCount = new AtomicInteger();
+    private volatile boolean hasForegroundLoad;
     private volatile long memtableLimitBytes = MIN_MEMTABLE_BYTES;
 
     public BackgroundPools(int processorCount, long memoryBytes, MemoryPool statementMemory) {
@@ -46,7 +56,8 @@ public final class BackgroundPools implements AutoCloseable {
         this.apply = Executors.newFixedThreadPool(
                 threadCount,
                 Thread.ofPlatform().name("worker-apply-", 0).daemon().factory());
-        this.staging = createBulkPool("worker-stage-", Math.max(2, threadCount));
+        this.smallSorts = createBulkPool("worker-small-sort-", Math.max(2, threadCount));
+        this.largeSorts = new ResizablePool("worker-stage-", Math.max(2, threadCount), LIMITED_SORT_THREAD_DIVISOR);
         this.checkpoints = Executors.newFixedThreadPool(
                 2, Thread.ofPlatform().name("worker-checkpoint-", 0).daemon().factory());
         this.smallMerges = createBulkPool("worker-small-merge-", Math.max(1, threadCount / 2));
@@ -75,11 +86,40 @@ public final class BackgroundPools implements AutoCloseable {
         memtableLimitBytes = Math.clamp(share, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
     }
 
+    /** Tells whether small statements are running, so that bulk work should leave them most of the processors and of the disk. */
+    public void setForegroundLoad(boolean isPresent) {
+        hasForegroundLoad = isPresent;
+        // The apply thread would block once the queued sorts have reserved all of their memory.
+        largeSorts.setLimited(isPresent && chunkMemory.availablePermits() > chunkMemoryBytes / 2);
+    }
+
     /** Waits for the running tasks, so the replicas must be closed first. */
     @Override
     public void close() {
-        List.of(apply, staging, checkpoints, smallMerges, largeMerges, builds, catchUps)
+        largeSorts.close();
+        List.of(apply, smallSorts, checkpoints, smallMerges, largeMerges, builds, catchUps)
                 .forEach(ExecutorService::close);
+    }
+
+    /** Returns whether checkpoints should write slowly, which keeps the syncs of a log on the same disk fast. */
+    boolean mayPaceCheckpoints() {
+        return hasForegroundLoad && checkpointWaiterCount.get() == 0;
+    }
+
+    /** Blocks until {@code checkpoint} is durable or has failed. No checkpoint is paced meanwhile, because it may be ahead in the queue. */
+    void awaitCheckpoint(CompletableFuture<Manifest> checkpoint) {
+        checkpointWaiterCount.incrementAndGet();
+        checkpoint.handle((_, _) -> true).join();
+        checkpointWaiterCount.decrementAndGet();
+    }
+
+    /** Starts all queued sorts that there are threads for, because the apply thread is about to wait for some. */
+    void expediteSorts() {
+        largeSorts.setLimited(false);
+    }
+
+    Executor getSortPool(long inputBytes) {
+        return inputBytes <= MAX_SMALL_SORT_BYTES ? smallSorts : largeSorts;
     }
 
     Executor getMergePool(long inputBytes) {

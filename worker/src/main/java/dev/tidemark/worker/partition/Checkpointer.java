@@ -115,7 +115,7 @@ final class Checkpointer {
     }
 
     private void awaitLastCheckpoint() {
-        lastCheckpoint.handle((_, _) -> true).join();
+        tasks.pools().awaitCheckpoint(lastCheckpoint);
     }
 
     private void start(long timestamp, Horizon horizon) {
@@ -179,7 +179,7 @@ final class Checkpointer {
 
     private void publishManifest(Manifest manifest) throws IOException {
         for (long runId : manifest.collectRunIds()) {
-            Objects.requireNonNull(tasks.directory().findRun(runId)).sync();
+            Objects.requireNonNull(tasks.directory().findRun(runId)).sync(tasks.pools()::mayPaceCheckpoints);
         }
         Manifest.getFile(tasks.directory().getPath()).write(manifest);
         durableManifest = manifest;

@@ -11,6 +11,7 @@ import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,7 @@ final class StagedTable {
         synchronized (this) {
             closed = true;
         }
+        tasks.pools().expediteSorts();
         return captureBatches().join();
     }
 
@@ -184,11 +186,11 @@ final class StagedTable {
         List<DeltaTarget> targets = listPreparedTargets();
         Runnable releaseMemory =
                 tasks.pools().reserveChunkMemory(pendingBytes + referencedBytes / REFERENCE_MEMORY_DIVISOR);
+        Executor pool = tasks.pools().getSortPool(pendingBytes + referencedBytes);
         List<ReferencedRows> references = takePendingReferences();
         List<Bytes> chunks = takePendingChunks();
         CompletableFuture<DeltaBatch> batch = tasks.submitTask(
-                tasks.pools().staging,
-                () -> DeltaBatch.write(tasks.directory(), target, targets, addDerivedChunks(chunks, references)));
+                pool, () -> DeltaBatch.write(tasks.directory(), target, targets, addDerivedChunks(chunks, references)));
         batch.whenComplete((_, _) -> releaseMemory.run());
         batches.add(batch);
         startMergeIfDue();

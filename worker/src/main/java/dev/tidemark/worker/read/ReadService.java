@@ -15,6 +15,7 @@ import dev.tidemark.transport.ResponseBudget;
 import dev.tidemark.worker.partition.BackgroundPools;
 import dev.tidemark.worker.partition.BulkThreads;
 import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.partition.ResizablePool;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -29,6 +30,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -41,6 +43,11 @@ public final class ReadService implements AutoCloseable {
     private static final long PAGE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_INLINE_KEY_COUNT = 256;
+    private static final int LIMITED_WRITE_SCAN_THREAD_DIVISOR = 8;
+
+    /** With this many small reads between two calls of {@link #sampleLoad}, bulk work yields to them. */
+    private static final int MIN_FOREGROUND_READ_COUNT = 20;
+
     private static final int MAX_QUEUED_READS = 4096;
 
     /** Pages that are not yet sent may take the worker's memory divided by this. */
@@ -54,6 +61,8 @@ public final class ReadService implements AutoCloseable {
     private final PageFaultMonitor pageFaults;
     private final ExecutorService lookUpPool;
     private final ExecutorService scanPool;
+    private final ResizablePool writeScanPool;
+    private final LongAdder inlineReadCount = new LongAdder();
     private final ResponseBudget<WorkerProtocol.ReadResponse> responseBudget;
     private final Counter readCounter;
     private final Counter scannedRowCounter;
@@ -94,6 +103,8 @@ public final class ReadService implements AutoCloseable {
         this.lookUpPool = createPool(
                 Thread.ofPlatform().name("worker-look-up-", 0).daemon().factory(), Math.max(2, threadCount));
         this.scanPool = createPool(BulkThreads.createFactory("worker-scan-"), Math.max(2, threadCount));
+        this.writeScanPool =
+                new ResizablePool("worker-write-scan-", Math.max(2, threadCount), LIMITED_WRITE_SCAN_THREAD_DIVISOR);
         this.readCounter = meters.counter("tidemark.worker.reads");
         this.scannedRowCounter = meters.counter("tidemark.worker.rows.scanned");
         this.refusalCounter = meters.counter("tidemark.worker.reads.refused");
@@ -167,15 +178,24 @@ public final class ReadService implements AutoCloseable {
                 .toList();
     }
 
-    /** Moves all reads to the pools while data is not cached. One thread calls it about ten times per second. */
-    public void samplePageFaults() {
+    /**
+     * Moves all reads to the pools while data is not cached, and limits the scans of large writes while small reads are frequent. One thread
+     * calls it about ten times per second.
+     *
+     * @return whether small reads are frequent
+     */
+    public boolean sampleLoad() {
         pageFaults.takeSample();
+        boolean hasForegroundLoad = inlineReadCount.sumThenReset() >= MIN_FOREGROUND_READ_COUNT;
+        writeScanPool.setLimited(hasForegroundLoad);
+        return hasForegroundLoad;
     }
 
     @Override
     public void close() {
         lookUpPool.close();
         scanPool.close();
+        writeScanPool.close();
     }
 
     private void startRead(
@@ -194,6 +214,7 @@ public final class ReadService implements AutoCloseable {
         boolean mayContinue;
         try {
             if (startsInline && execution.runInlineSlice(INLINE_SLICE_NANOS)) {
+                inlineReadCount.increment();
                 completeOrRepeatRead(request, execution, response);
                 return;
             }
@@ -230,7 +251,7 @@ public final class ReadService implements AutoCloseable {
     }
 
     private void enqueueScan(ReadExecution execution, CompletableFuture<WorkerProtocol.ReadResponse> response) {
-        enqueueRequest(scanPool, response, () -> {
+        enqueueRequest(execution.evaluatesWrite() ? writeScanPool : scanPool, response, () -> {
             try {
                 responseBudget.awaitCapacity();
             } catch (InterruptedException _) {

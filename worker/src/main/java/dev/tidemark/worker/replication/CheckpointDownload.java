@@ -59,7 +59,7 @@ record CheckpointDownload(Transport transport, int partition, Path directory, Bo
                 copyRun(peer, offered.lease(), runId);
                 Run run = runs.openRun(runId);
                 run.verifyBlocks();
-                run.sync();
+                run.sync(() -> false);
             }
         } finally {
             transport.call(peer, CheckpointProtocol.CLOSE, offered.lease(), OPEN_TIMEOUT_MILLIS);

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -147,10 +148,10 @@ public final class Run {
         }
     }
 
-    /** Makes the contents durable. Runs that no checkpoint ever lists are never forced to the disk. */
-    public void sync() throws IOException {
+    /** Makes the contents durable. Runs that no checkpoint ever lists are never forced to the disk. See {@link RunContents#writeBack}. */
+    public void sync(BooleanSupplier isPaced) throws IOException {
         if (!synced) {
-            contents.writeBack(file);
+            contents.writeBack(file, isPaced);
             FileSync.syncPath(file);
             synced = true;
         }

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** The bytes of a {@link Run}. Numbers are big-endian. */
 sealed interface RunContents {
@@ -27,8 +28,8 @@ sealed interface RunContents {
 
     ByteBuffer getSlice(long offset, int length);
 
-    /** Passes the bytes to the operating system or the disk, so that a sync of {@code file} makes them durable. */
-    void writeBack(Path file) throws IOException;
+    /** Passes the bytes to the operating system or the disk, so that a sync of {@code file} makes them durable. While {@code isPaced}, it leaves the disk idle most of the time. */
+    void writeBack(Path file, BooleanSupplier isPaced) throws IOException;
 
     /** Frees the memory. No thread may read afterwards. */
     void close();
@@ -72,7 +73,7 @@ sealed interface RunContents {
         }
 
         @Override
-        public void writeBack(Path file) throws IOException {
+        public void writeBack(Path file, BooleanSupplier isPaced) throws IOException {
             Files.write(file, array);
         }
 
@@ -93,6 +94,10 @@ sealed interface RunContents {
         private static final long WRITE_BACK_BYTES = 1 << 20;
 
         private static final long WRITE_BACK_PAUSE_NANOS = 500_000;
+        /** A paced write-back pauses this many times as long as a slice took, up to the maximum. */
+        private static final int PACED_PAUSE_FACTOR = 7;
+
+        private static final long MAX_PAUSE_NANOS = 25_000_000;
         private static final long MIN_RANDOM_ACCESS_BYTES = 4 << 20;
 
         @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
@@ -136,10 +141,12 @@ sealed interface RunContents {
         }
 
         @Override
-        public void writeBack(Path file) {
+        public void writeBack(Path file, BooleanSupplier isPaced) {
             for (long offset = 0; offset + WRITE_BACK_BYTES < segment.byteSize(); offset += WRITE_BACK_BYTES) {
+                long startNanos = System.nanoTime();
                 segment.asSlice(offset, WRITE_BACK_BYTES).force();
-                LockSupport.parkNanos(WRITE_BACK_PAUSE_NANOS);
+                long pauseNanos = isPaced.getAsBoolean() ? PACED_PAUSE_FACTOR * (System.nanoTime() - startNanos) : 0;
+                LockSupport.parkNanos(Math.clamp(pauseNanos, WRITE_BACK_PAUSE_NANOS, MAX_PAUSE_NANOS));
             }
         }
 

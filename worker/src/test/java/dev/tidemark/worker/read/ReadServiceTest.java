@@ -61,16 +61,16 @@ class ReadServiceTest {
     void lookUpsMoveToPoolWhilePageFaultsAreFrequent() {
         var condition = new KeyCondition.Equal(List.of(TestSchema.ID), Set.of(KEY));
         faultCount.addAndGet(1);
-        reads.samplePageFaults();
+        reads.sampleLoad();
         assertThat(isReadInline(condition)).isTrue();
 
         faultCount.addAndGet(100);
-        reads.samplePageFaults();
-        reads.samplePageFaults();
+        reads.sampleLoad();
+        reads.sampleLoad();
         assertThat(isReadInline(condition)).isFalse();
 
         for (int count = 0; count < 100; count++) {
-            reads.samplePageFaults();
+            reads.sampleLoad();
         }
         assertThat(isReadInline(condition)).isTrue();
     }
