@@ -60,6 +60,28 @@ CPU time per deleted row, from 2 million rows with two indexes on three nodes of
 
 The profile is flat: no method has more than 4% of its own. On the machine with nine busy nodes the same work took about twice as long.
 
+## The sweep's goals on one machine
+
+The goals are 2.5 s, a correction p99 of 10 ms and a hold writer p99 of 20 ms. The table above misses all three. The steady load already takes
+about 18 of the 32 vCPUs, with a p99 of 9 to 11 ms, and a sweep adds about 30 s of CPU time. Doing that in 2.5 s takes 12 more vCPUs, so the latency goals
+need a cheaper steady state or a cheaper sweep, and no schedule alone meets them. Two effects showed in the figures of each second:
+
+| Observation | Change |
+|---|---|
+| The p99 of reads was highest early in the sweep, 117 and 145 ms. Six workers may then have 96 scan and sort threads runnable | While small reads are frequent, a worker uses an eighth of its scan threads and a quarter of its sort threads for stages |
+| In the second of the commit, the median update took 8 to 10 ms and the median read 2 to 3 ms. Checkpoints were then syncing the new runs on the log's disk | Under the same condition, write-back keeps the disk busy for an eighth of the time |
+
+They were measured only together, on four cores of a shared machine with three nodes: a DELETE of 1.5 million rows beside 1,200 point reads/s, alternating.
+
+| | Before | After |
+|---|---|---|
+| Read p50 in the sweep, ms | 10.3, 12.2, 28.7 | 4.4, 9.0, 4.8 |
+| Read p99 in the sweep, ms | 153, 122, 327 | 40, 351, 49 |
+| Sweep, s | 4.8, 4.2, 3.8 | 4.3, 5.7, 3.5 |
+
+Reads do not wait for the disk, so this shows the first change only; the gain of the second is not measured. `freight` overloaded those cores with either version.
+Not tried: range tombstones for an index that the scan follows, which would save one of the three runs, and reusing the scanning replica's chunk.
+
 ## Wrong guesses
 
 - To make the workers' scan one explicit call, I first evaluated a statement on the gateway until it turned out large, and then started over. The tests that a sweep scans
