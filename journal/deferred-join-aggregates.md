@@ -45,7 +45,9 @@ Zipf 1.01, runs of 5 s after 22 s of warm-up. The versions alternated three time
 statement builds, encodes, decodes, hashes and probes 250 keys, on the gateway and again in the sequencer. A key set that stays
 encoded from the cache to the tail's index would remove most of that.
 
-## Not done
+## Not done in these steps
+
+[Reads of views by key](shared-view-reads.md) took these up.
 
 - Groups with over 1,024 anchors, several groups in one read, outer joins, and aggregates of both inputs still use the probe of 2,000
   rows and the corrections of the whole view, so this design has not replaced those.
