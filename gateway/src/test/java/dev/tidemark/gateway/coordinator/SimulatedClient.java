@@ -50,6 +50,7 @@ final class SimulatedClient {
     private final OperationSource source;
     private long transactionCount;
     private int sessionNumber;
+    private Long lastQueryTimestamp;
 
     SimulatedClient(
             String name,
@@ -188,13 +189,16 @@ final class SimulatedClient {
         }
     }
 
-    /** Runs {@code query} by itself, and returns null, as a transaction does that ends without an error. */
+    /** Runs {@code query} by itself, sometimes AS OF the previous one, and returns null, as a transaction does that ends without an error. */
     SqlError runQuery(Operation query) {
-        long startTimestamp = history.getLatestTimestamp();
-        try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
+        Long asOfTimestamp = platform.drawChance(0.2) ? lastQueryTimestamp : null;
+        long startTimestamp = asOfTimestamp == null ? history.getLatestTimestamp() : asOfTimestamp;
+        TransactionOptions options = new TransactionOptions(asOfTimestamp, null, 0, true, OPTIONS.systemRelations());
+        try (Transaction transaction = coordinator.beginTransaction(options)) {
             List<Row> rows = collectRows(transaction.executeQuery(createStatement(query), new Cancellation()));
-            assertThat(transaction.getReadTimestamp()).isGreaterThanOrEqualTo(startTimestamp);
-            history.recordRead(transaction.getReadTimestamp(), List.of(query), List.of(rows));
+            lastQueryTimestamp = transaction.getReadTimestamp();
+            assertThat(lastQueryTimestamp).isGreaterThanOrEqualTo(startTimestamp);
+            history.recordRead(lastQueryTimestamp, List.of(query), List.of(rows));
             return null;
         }
     }
