@@ -87,6 +87,12 @@ class RandomStatementTest extends ThreeNodeFixture {
         } else {
             compareStatement(query);
         }
+        if (StatementOutcome.execute(databases.getTidemark(), "EXPLAIN " + query, false)
+                                .sqlState()
+                        instanceof String state
+                && state.equals("XX000")) {
+            differences.add("EXPLAIN " + query + " fails with an internal error");
+        }
     }
 
     /** Returns false if there is a difference, which all later statements would repeat. */
