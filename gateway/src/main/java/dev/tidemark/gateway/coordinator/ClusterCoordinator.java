@@ -96,8 +96,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     @Override
     public @Nullable CommitReport changeCatalog(
             Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation) {
-        ClusterSnapshot view = services.snapshots().refreshSnapshot(cancellation);
-        if (view.catalog().version() + 1 != newCatalog.version()) {
+        ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(cancellation);
+        if (clusterSnapshot.catalog().version() + 1 != newCatalog.version()) {
             return null;
         }
         TransactionState state =
@@ -107,7 +107,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         state.setCancellation(cancellation);
         RoundResult result;
         try (MemoryContext _ = state.getLimits().memory();
-                Workspace workspace = new Workspace(services, state, view, false)) {
+                Workspace workspace = new Workspace(services, state, clusterSnapshot, false)) {
             writes.forEach(workspace::add);
             result = new CommitRound(
                             services,

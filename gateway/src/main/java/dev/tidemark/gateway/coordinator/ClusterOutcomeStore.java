@@ -35,13 +35,13 @@ final class ClusterOutcomeStore implements OutcomeStore {
         RetryPolicy retries = new RetryPolicy(services.platform(), cancellation);
         List<Outcome> committed = new ArrayList<>();
         while (true) {
-            ClusterSnapshot view = services.snapshots().refreshSnapshot(cancellation);
-            long retainedSince = view.outcomeHorizon().getRetainedSince(id);
-            if (readCommitted(id, committed, view, cancellation)) {
+            ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(cancellation);
+            long retainedSince = clusterSnapshot.outcomeHorizon().getRetainedSince(id);
+            if (readCommitted(id, committed, clusterSnapshot, cancellation)) {
                 return new LookUp(committed, true, retainedSince);
             }
             SequencerRequest fence = new SequencerRequest.Fence(
-                    TransactionId.Request.createNumbered(id.text(), committed.size() + 1), view.timestamp());
+                    TransactionId.Request.createNumbered(id.text(), committed.size() + 1), clusterSnapshot.timestamp());
             switch (services.sequencer().sendOnce(fence, cancellation)) {
                 case SequencerResponse.Done _ -> {
                     return new LookUp(committed, true, retainedSince);
@@ -68,14 +68,17 @@ final class ClusterOutcomeStore implements OutcomeStore {
 
     /** Appends the further committed transactions of the pipeline {@code id}, and returns whether a fence follows them. */
     private boolean readCommitted(
-            TransactionId.Request id, List<Outcome> committed, ClusterSnapshot view, Cancellation cancellation) {
+            TransactionId.Request id,
+            List<Outcome> committed,
+            ClusterSnapshot clusterSnapshot,
+            Cancellation cancellation) {
         while (true) {
             // Most pipelines have one transaction, and doubling reads a long one in few round trips.
             List<TransactionId> ids = IntStream.rangeClosed(committed.size() + 1, 2 * committed.size() + 2)
                     .<TransactionId>mapToObj(number -> TransactionId.Request.createNumbered(id.text(), number))
                     .toList();
             Map<TransactionId, Outcome> outcomes =
-                    openReader(ids, view, cancellation).awaitOutcomesWithoutResults();
+                    openReader(ids, clusterSnapshot, cancellation).awaitOutcomesWithoutResults();
             for (TransactionId next : ids) {
                 Outcome outcome = outcomes.get(next);
                 if (outcome == null || !outcome.committed()) {
@@ -115,11 +118,12 @@ final class ClusterOutcomeStore implements OutcomeStore {
         return findCommitted(id, services.snapshots().refreshSnapshot(cancellation), cancellation);
     }
 
-    /** Like {@link #findCommitted(TransactionId.Request, Cancellation)}, as of {@code view}. */
+    /** Like {@link #findCommitted(TransactionId.Request, Cancellation)}, as of {@code clusterSnapshot}. */
     @Nullable
-    Outcome findCommitted(TransactionId.Request id, ClusterSnapshot view, Cancellation cancellation) {
-        Outcome outcome =
-                openReader(List.of(id), view, cancellation).awaitOutcomes().get(id);
+    Outcome findCommitted(TransactionId.Request id, ClusterSnapshot clusterSnapshot, Cancellation cancellation) {
+        Outcome outcome = openReader(List.of(id), clusterSnapshot, cancellation)
+                .awaitOutcomes()
+                .get(id);
         if (outcome == null && getHorizon().isExpired(id)) {
             throw OutcomeErrors.createTooOld(id).toException();
         }
@@ -151,8 +155,10 @@ final class ClusterOutcomeStore implements OutcomeStore {
         services.sequencer().sendRequest(new SequencerRequest.Propose(record), cancellation);
     }
 
-    private OutcomeReader openReader(List<TransactionId> ids, ClusterSnapshot view, Cancellation cancellation) {
-        return new OutcomeReader(openSource(cancellation), ids, view.timestamp(), view.outcomeHorizon());
+    private OutcomeReader openReader(
+            List<TransactionId> ids, ClusterSnapshot clusterSnapshot, Cancellation cancellation) {
+        return new OutcomeReader(
+                openSource(cancellation), ids, clusterSnapshot.timestamp(), clusterSnapshot.outcomeHorizon());
     }
 
     private DataSource openSource(Cancellation cancellation) {

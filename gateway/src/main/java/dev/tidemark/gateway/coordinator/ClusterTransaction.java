@@ -433,10 +433,10 @@ final class ClusterTransaction implements Transaction {
 
     /** Returns the workspace, with the latest known catalog. */
     private Workspace openWorkspace() {
-        ClusterSnapshot view = takeSnapshot();
+        ClusterSnapshot clusterSnapshot = takeSnapshot();
         try {
             if (workspace != null) {
-                workspace.moveTo(view);
+                workspace.moveTo(clusterSnapshot);
                 return workspace;
             }
         } catch (Workspace.PlanChangedException e) {
@@ -446,7 +446,7 @@ final class ClusterTransaction implements Transaction {
             validationError = e.toError();
             closeWorkspace();
         }
-        workspace = new Workspace(services, state, view, false);
+        workspace = new Workspace(services, state, clusterSnapshot, false);
         return workspace;
     }
 

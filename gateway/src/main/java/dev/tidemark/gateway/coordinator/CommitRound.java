@@ -267,10 +267,10 @@ final class CommitRound {
     }
 
     private ClusterSnapshot refreshSnapshot() {
-        ClusterSnapshot view = services.snapshots().refreshSnapshot(state.getCancellation());
-        if (newCatalog != null && view.catalog().version() + 1 != newCatalog.version()) {
+        ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(state.getCancellation());
+        if (newCatalog != null && clusterSnapshot.catalog().version() + 1 != newCatalog.version()) {
             throw new Workspace.PlanChangedException();
         }
-        return view;
+        return clusterSnapshot;
     }
 }

@@ -57,11 +57,13 @@ final class CommitSequence {
     private RoundResult runRound(@Nullable Workspace started) {
         int unitEnd = findUnitEnd();
         int endIndex = started != null ? unitEnd : findRoundEnd(unitEnd);
-        ClusterSnapshot view = services.getDelayedSnapshot(state.getOptions().lastCommitTimestamp());
+        ClusterSnapshot clusterSnapshot =
+                services.getDelayedSnapshot(state.getOptions().lastCommitTimestamp());
         OverlapCheck.OverlapException overlap = null;
         while (true) {
             boolean isSingleUnit = endIndex == unitEnd;
-            Workspace workspace = started != null ? started : new Workspace(services, state, view, !isSingleUnit);
+            Workspace workspace =
+                    started != null ? started : new Workspace(services, state, clusterSnapshot, !isSingleUnit);
             LiveTransaction live = workspace.getLive();
             try (workspace) {
                 if (overlap != null) {
@@ -76,14 +78,14 @@ final class CommitSequence {
                 return new CommitRound(services, state, workspace, listBoundaries(endIndex), null).run();
             } catch (OverlapCheck.OverlapException e) {
                 overlap = e;
-                view = services.snapshots().getSnapshot();
+                clusterSnapshot = services.snapshots().getSnapshot();
             } catch (TooLargeException e) {
                 endIndex = findShorterRoundEnd(unitEnd, endIndex, live.getSucceededCount());
             } catch (Workspace.PlanChangedException e) {
                 if (!mayRestart(started, endIndex)) {
                     return createFailedResult(e.toError(), List.of());
                 }
-                view = services.snapshots().getSnapshot();
+                clusterSnapshot = services.snapshots().getSnapshot();
             } catch (SqlException e) {
                 if (e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN && committedCount == 0) {
                     throw e;
@@ -93,9 +95,9 @@ final class CommitSequence {
                     if (!mayRestart(started, endIndex)) {
                         return createFailedResult(new Workspace.PlanChangedException().toError(), List.of());
                     }
-                    view = services.snapshots().refreshSnapshot(state.getCancellation());
+                    clusterSnapshot = services.snapshots().refreshSnapshot(state.getCancellation());
                 } else if (e.getState() == SqlState.SNAPSHOT_TOO_OLD && mayRestart(started, endIndex)) {
-                    view = services.snapshots().getSnapshot();
+                    clusterSnapshot = services.snapshots().getSnapshot();
                 } else if (isSingleUnit || !isSpecificToStatement(e)) {
                     return createFailedResult(
                             e.getError(),

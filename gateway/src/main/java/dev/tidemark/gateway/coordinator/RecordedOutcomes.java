@@ -72,10 +72,10 @@ final class RecordedOutcomes {
 
     /** Returns whether every outcome of the request ids would likely be in the tail. A wrong guess costs a mismatch. */
     private boolean areIdsRecent() {
-        ClusterSnapshot view = services.snapshots().getSnapshot();
+        ClusterSnapshot clusterSnapshot = services.snapshots().getSnapshot();
         long minIdTime = Math.max(
-                view.timestamp() - MAX_UNPROBED_ID_AGE_MICROS,
-                view.outcomeHorizon().maxEarlyIdTime());
+                clusterSnapshot.timestamp() - MAX_UNPROBED_ID_AGE_MICROS,
+                clusterSnapshot.outcomeHorizon().maxEarlyIdTime());
         for (TransactionId id : requestIds) {
             if (id.parseTimeMicros().orElse(0) <= minIdTime) {
                 return false;

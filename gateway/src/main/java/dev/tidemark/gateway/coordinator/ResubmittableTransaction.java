@@ -93,10 +93,10 @@ final class ResubmittableTransaction implements Transaction {
 
     /** Reads at the snapshot, so the writes either are replayed or meet no row of another submission. */
     private @Nullable OutcomeReplay findReplay(TransactionId.Request id, Cancellation cancellation) {
-        ClusterSnapshot view = delegate.takeSnapshot(cancellation);
-        Outcome outcome = new ClusterOutcomeStore(services).findCommitted(id, view, cancellation);
+        ClusterSnapshot clusterSnapshot = delegate.takeSnapshot(cancellation);
+        Outcome outcome = new ClusterOutcomeStore(services).findCommitted(id, clusterSnapshot, cancellation);
         checkedId = id;
-        return outcome == null ? null : new OutcomeReplay(outcome, view.outcomeHorizon());
+        return outcome == null ? null : new OutcomeReplay(outcome, clusterSnapshot.outcomeHorizon());
     }
 
     /** {@code isAborting} is whether the batch is evaluated only to be rolled back, by a last statement that fails to plan. */

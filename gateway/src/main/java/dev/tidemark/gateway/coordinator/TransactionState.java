@@ -25,9 +25,9 @@ final class TransactionState {
 
     TransactionState(Services services, TransactionOptions options) {
         this.options = options;
-        ClusterSnapshot view = services.snapshots().getSnapshot();
-        arrivalTimestamp = view.timestamp();
-        catalog = view.catalog();
+        ClusterSnapshot clusterSnapshot = services.snapshots().getSnapshot();
+        arrivalTimestamp = clusterSnapshot.timestamp();
+        catalog = clusterSnapshot.catalog();
         limits = services.resources().openLimits(() -> cancellation);
         source = services.openSource(() -> cancellation, () -> catalog, options.replicaIndex(), limits.memory());
     }

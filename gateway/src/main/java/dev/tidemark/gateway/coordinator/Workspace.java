@@ -80,13 +80,14 @@ final class Workspace implements TransactionHost, AutoCloseable {
         }
     }
 
-    Workspace(Services services, TransactionState state, ClusterSnapshot view, boolean mustStaySmall) {
+    Workspace(Services services, TransactionState state, ClusterSnapshot clusterSnapshot, boolean mustStaySmall) {
         this.services = services;
         this.state = state;
         limits = state.getLimits().withMemory(state.getLimits().memory().createChild());
-        state.setCatalog(view.catalog());
-        hold = new HistoryHold(services.holds(), view.timestamp());
-        live = new LiveTransaction(this, view.catalog(), view.timestamp(), new WorkingSet(), mustStaySmall);
+        state.setCatalog(clusterSnapshot.catalog());
+        hold = new HistoryHold(services.holds(), clusterSnapshot.timestamp());
+        live = new LiveTransaction(
+                this, clusterSnapshot.catalog(), clusterSnapshot.timestamp(), new WorkingSet(), mustStaySmall);
     }
 
     LiveTransaction getLive() {
@@ -184,12 +185,12 @@ final class Workspace implements TransactionHost, AutoCloseable {
         return reads;
     }
 
-    /** Catches up to {@code view}. */
-    void moveTo(ClusterSnapshot view) {
-        if (view.catalog().version() != live.getCatalog().version()) {
-            adoptCatalog(view.catalog());
+    /** Catches up to {@code clusterSnapshot}. */
+    void moveTo(ClusterSnapshot clusterSnapshot) {
+        if (clusterSnapshot.catalog().version() != live.getCatalog().version()) {
+            adoptCatalog(clusterSnapshot.catalog());
         }
-        moveTo(view.timestamp());
+        moveTo(clusterSnapshot.timestamp());
     }
 
     /** Catches up to {@code timestamp}, at which the catalog is unchanged. */

@@ -145,9 +145,9 @@ final class RequestRecorder implements Transport, LeaderCaller {
 
     private void commitSteps(List<Step> steps) {
         TransactionState state = new TransactionState(services, OPTIONS);
-        ClusterSnapshot view = services.snapshots().getSnapshot().withTimestamp(getLaggingTimestamp());
+        ClusterSnapshot clusterSnapshot = services.snapshots().getSnapshot().withTimestamp(getLaggingTimestamp());
         List<CommitRequest.Boundary> boundaries = new ArrayList<>();
-        try (Workspace workspace = new Workspace(services, state, view, false)) {
+        try (Workspace workspace = new Workspace(services, state, clusterSnapshot, false)) {
             for (Step step : steps) {
                 workspace.add(step.statement());
                 if (step.transactionId() != null) {

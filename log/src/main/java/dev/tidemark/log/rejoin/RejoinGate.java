@@ -128,7 +128,7 @@ public final class RejoinGate implements AutoCloseable {
                 .orElseGet(() -> rule.decideDecision(isOverridden));
         switch (decision) {
             case RejoinDecision.Admit(VoteRestriction restriction) -> applyRestriction(restriction);
-            case RejoinDecision.Wait wait -> recordObjection(wait);
+            case RejoinDecision.Wait wait -> recordWait(wait);
             case RejoinDecision.Refuse(String reason) -> {
                 LOGGER.error("refusing to start: {}", reason);
                 waitDecision = new RejoinDecision.Wait(List.of(), reason);
@@ -160,7 +160,7 @@ public final class RejoinGate implements AutoCloseable {
         }
     }
 
-    private void recordObjection(RejoinDecision.Wait wait) {
+    private void recordWait(RejoinDecision.Wait wait) {
         unchangedRoundCount = wait.equals(waitDecision) ? unchangedRoundCount + 1 : 0;
         waitDecision = wait;
         if (unchangedRoundCount == ROUNDS_BEFORE_WARNING) {
