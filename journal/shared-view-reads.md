@@ -41,7 +41,7 @@ Single runs on four shared cores, in µs of node CPU for each statement, with 2,
 | Up to 16 anchored groups | A guard on two hubs: 5,919 to 990 |
 | Shared corrections | Left join 41,478 to 268; 10,000 anchors 1,167 to 179; a product of both inputs 771 to 232 |
 | Equal queries at one snapshot evaluated once | The query's share of the `min` and `max` profile fell from 31% to 16% at 512 sessions. At 128 it gained nothing measurable, because only about 7 reads of 8 keys shared a snapshot |
-| A left join stored as groups and an inner join | Its guard 1,704 to 518, and its read 268 to 160 |
+| A left join stored as groups and an inner join | Its guard 1,704 to 518, and its read 268 to 160. The price is a read of all 20,000 groups: 101 to 357 ms against 29 to 52 ms unsplit |
 
 A read of a join view also took a permit for scans, of which there are few. That was found by reading the code, and not measured alone.
 
