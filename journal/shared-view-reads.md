@@ -27,8 +27,8 @@ The roofline is a read by primary key, which ran five times as fast: a session, 
 | **Share a hidden table's corrections, once for each timestamp** | Chosen for the views that have no anchors |
 
 A window costs a gateway the table's whole write rate, which in `freight` is a hundred times its view reads. So each table has a
-balance of what its window saved and cost, and a window that does not pay is closed. A first draft credited only hits, which no
-cold cache has.
+balance of what its window saved and cost, and a window that does not pay is closed. Misses earn an eighth, because a cold cache
+has no hits.
 
 ## Steps
 
