@@ -2,6 +2,7 @@ package dev.tidemark.server.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.FailStop;
+import dev.tidemark.core.ThreadScheduling;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;
@@ -52,6 +53,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeConfig config = NodeConfig.parse(settings);
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
         HugePages.startCollapsing();
+        ThreadScheduling.markInteractive();
         NodeServer node = new NodeServer(config);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
         new CountDownLatch(1).await();

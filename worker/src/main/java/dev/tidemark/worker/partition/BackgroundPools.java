@@ -58,8 +58,7 @@ public final class BackgroundPools implements AutoCloseable {
                 Thread.ofPlatform().name("worker-apply-", 0).daemon().factory());
         this.smallSorts = createBulkPool("worker-small-sort-", Math.max(2, threadCount));
         this.largeSorts = new ResizablePool("worker-stage-", Math.max(2, threadCount), LIMITED_SORT_THREAD_DIVISOR);
-        this.checkpoints = Executors.newFixedThreadPool(
-                2, Thread.ofPlatform().name("worker-checkpoint-", 0).daemon().factory());
+        this.checkpoints = createBulkPool("worker-checkpoint-", 2);
         this.smallMerges = createBulkPool("worker-small-merge-", Math.max(1, threadCount / 2));
         this.largeMerges = createBulkPool("worker-large-merge-", Math.max(1, threadCount / 3));
         this.builds = createBulkPool("worker-build-", Math.max(1, threadCount / 2));

@@ -3,6 +3,7 @@ package dev.tidemark.worker.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.tidemark.core.ThreadScheduling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ class BulkThreadsTest {
         int callerNice = readThreadNice();
         try (ExecutorService pool = Executors.newSingleThreadExecutor(BulkThreads.createFactory("bulk-"))) {
             assertThat(pool.submit(BulkThreadsTest::readThreadNice).get())
-                    .isEqualTo(Math.min(MAX_NICE, callerNice + BulkThreads.NICE_INCREMENT));
+                    .isEqualTo(Math.min(MAX_NICE, callerNice + ThreadScheduling.BULK_NICE_INCREMENT));
         }
         assertThat(readThreadNice()).isEqualTo(callerNice);
     }
