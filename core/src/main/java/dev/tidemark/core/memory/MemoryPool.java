@@ -49,11 +49,8 @@ public final class MemoryPool {
     /** The most that large contexts without priority take the usage to, however many small ones there are. */
     private final long overloadBytes;
 
-    /** The usage above which only small contexts grow. */
+    /** The pool without the share of small contexts. */
     private final long largeLimitBytes;
-
-    /** The most that large work may keep while its clients are idle. */
-    private final long maxIdleBytes;
 
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong idleBytes = new AtomicLong();
@@ -80,7 +77,7 @@ public final class MemoryPool {
 
     public MemoryPool(long capacityBytes) {
         this.capacityBytes = capacityBytes;
-        maxIdleBytes = capacityBytes / 4;
+
         overloadBytes = capacityBytes / 4 * 3;
         largeLimitBytes = capacityBytes / 8 * 7;
     }
@@ -129,7 +126,17 @@ public final class MemoryPool {
 
     /** Returns what large contexts could hold if all running ones ended. */
     private long getAttainableBytes() {
-        return largeLimitBytes - idleBytes.get() - guaranteedBytes.get() - smallBytes.get();
+        return getGrowthLimitBytes() - idleBytes.get() - guaranteedBytes.get() - smallBytes.get();
+    }
+
+    /** Returns the usage up to which large contexts grow. It leaves free what small contexts do not use of their share. */
+    private long getGrowthLimitBytes() {
+        return Math.min(capacityBytes, largeLimitBytes + smallBytes.get());
+    }
+
+    /** Returns the most that large work may keep while its clients are idle: a quarter of what the sessions leave. */
+    private long getMaxIdleBytes() {
+        return (capacityBytes - guaranteedBytes.get()) / 4;
     }
 
     private boolean isSmallWithRoom(long heldBytes, long byteCount) {
@@ -278,9 +285,9 @@ public final class MemoryPool {
             long ownBytes = roundToGranule(heldBytes);
             if (ownBytes > retainedBytes) {
                 long otherBytes = idleBytes.get() - retainedBytes;
-                long limitBytes = ownBytes > SMALL_BYTES ? maxIdleBytes : overloadBytes;
+                long limitBytes = ownBytes > SMALL_BYTES ? getMaxIdleBytes() : overloadBytes;
                 // One large transaction may exceed the limit, unless the others hold much.
-                if (otherBytes + ownBytes > limitBytes && otherBytes > maxIdleBytes / 2) {
+                if (otherBytes + ownBytes > limitBytes && otherBytes > getMaxIdleBytes() / 2) {
                     throw createRefusal("Open transactions and unread results hold their whole share.");
                 }
             }
@@ -290,7 +297,7 @@ public final class MemoryPool {
         boolean recordStall(long heldBytes) {
             releasePriority();
             setRetainedBytes(roundToGranule(heldBytes));
-            return heldBytes > SMALL_BYTES && waiterCount.get() > 0 && idleBytes.get() > maxIdleBytes;
+            return heldBytes > SMALL_BYTES && waiterCount.get() > 0 && idleBytes.get() > getMaxIdleBytes();
         }
 
         /** Makes the next work a newcomer, and reduces the claim to idle memory to {@code heldBytes}. */
@@ -331,15 +338,15 @@ public final class MemoryPool {
                         .withHint("Select or write fewer rows, or compute smaller values."));
             }
             if (maxWaitNanos == 0) {
-                if (!tryGrant(context, pendingBytes, largeLimitBytes)) {
+                if (!tryGrant(context, pendingBytes, getGrowthLimitBytes())) {
                     throw createRefusal("A shared thread cannot wait for memory.");
                 }
                 return;
             }
             boolean grows = requiredBytes > grantedBytes;
-            long limitBytes = !grows ? largeLimitBytes : waiterCount.get() == 0 ? getScarceBytes() : 0;
+            long limitBytes = !grows ? getGrowthLimitBytes() : waiterCount.get() == 0 ? getScarceBytes() : 0;
             if (!tryGrant(context, pendingBytes, limitBytes)
-                    && !(renewPriority() && tryGrant(context, pendingBytes, largeLimitBytes))) {
+                    && !(renewPriority() && tryGrant(context, pendingBytes, getGrowthLimitBytes()))) {
                 waitInQueue(context, heldBytes, pendingBytes);
             }
             if (grows) {
@@ -393,12 +400,12 @@ public final class MemoryPool {
                 }
                 // What waiters hold is released only if they run, so it must not keep them all waiting.
                 long sharedLimitBytes =
-                        Math.min(getScarceBytes() + waitingBytes.get(), (overloadBytes + largeLimitBytes) / 2);
+                        Math.min(getScarceBytes() + waitingBytes.get(), getGrowthLimitBytes() - capacityBytes / 16);
                 if (isFirst && tryGrant(context, waiter.pendingBytes, sharedLimitBytes)) {
                     return;
                 }
                 boolean hasPriority = isFirst && (renewPriority() || tryTakePriority());
-                if (hasPriority && tryGrant(context, waiter.pendingBytes, largeLimitBytes)) {
+                if (hasPriority && tryGrant(context, waiter.pendingBytes, getGrowthLimitBytes())) {
                     return;
                 }
                 long nowNanos = System.nanoTime();
