@@ -25,8 +25,8 @@ stalled client must not keep priority, so it lapses 100 ms after its holder last
 Responses arrive on event loops, which cannot wait. Reads can be repeated, so a page without room is discarded, and requested again after
 its memory has been acquired.
 
-A value is computed inside an expression, where an error becomes data that a view stores or a retraction must match. That limit
-therefore cannot depend on the state of a pool. It is a constant per row, and semaphores bound how many large evaluations run at once.
+A value is computed inside an expression, where an error becomes data that a view stores or a retraction must match. The first version
+therefore had a constant limit per row, and semaphores for large evaluations. [It was replaced](#computed-values-in-the-pool).
 
 ## What the first version missed
 
@@ -62,3 +62,43 @@ Three nodes with heaps of 1 GiB on four cores of a machine whose load average wa
 limited: COPY copied a 50 MB value into a builder that doubled for the newline and kept that size, then into a string and into bytes, in
 several sessions at once. Large rows are now encoded under the permits of large evaluations, and the builder is trimmed. We found this by
 reading, without a heap dump; the test then passed at twice and five times its default scale. A node on four cores had not shown it.
+
+## Computed values in the pool
+
+The limit of 200 MiB per row refused what 0.2.0 had completed, such as a text split into 4 million elements, and the values were outside every share.
+
+| Option | Verdict |
+|---|---|
+| A larger constant | It must fit the smallest heap, while 0.2.0 allowed a third of any heap |
+| A limit that follows the heap, still as an error row | Nodes with different heaps would retract errors that were never inserted |
+| A separate share for values | No third of the heap is left for it |
+| Count them in the pool, and make a lack of memory an *abort* that never becomes a row | Chosen |
+
+Worker threads are shared, and statements that hold memory wait for them, so they never queue: a read is refused and repeated, and a view's
+catch-up repeats the row. A session's transactions, values and results now share one root context. With separate roots a statement could queue behind itself.
+
+We ran 49 single statements on 0.2.0 and on this version, with heaps of 1 GiB: splits, arrays, `jsonb`, `string_agg`, values of 60 MB, rows of 4 MB, and COPY in both directions.
+
+| Result | Statements |
+|---|---|
+| Both complete | 45, among them an array of 5 million elements, a set of 10 million, and a row of four values of 60 MB |
+| 0.2.0 loses the node, this version completes | 2: nested functions of 60 MB, and a self-join on values of 4 MB |
+| 0.2.0 completes, this version answers 53200 | 2: an array of 10 million texts, which takes about half of the heap, and `array_agg` of 2,500 copies of one text of 100 kB, which counts as 250 MB and then as its encoding |
+
+The documented limit of 0.2.0 was a third of the heap. It did not count these values.
+
+## Waiting instead of refusing
+
+At ten times its sizes, `OverloadTest` had completed 11 of 4,000 large statements. Each step was measured once, on four shared cores.
+
+| Cause | Change | Effect |
+|---|---|---|
+| Clients that do not read kept their permits and most of the pool for good | After 3 s they lose their session, if others wait. Idle work keeps a quarter of the pool, not half | With the next row: 94 of 300 UPDATEs at scale 1 |
+| Fixed timeouts refused a queue that was advancing | A timeout starts again with each grant | |
+| Hundreds of statements allocated a first batch and then waited with it, which filled the queue | While 64 wait, a new statement queues before it starts | With the next row: 283 of 300, in a script with most of those loads; 80 of 3,000 at scale 10 |
+| A large waiter evicted hundreds of small ones | The first waiter is the oldest that fits without evictions | |
+| No permit was freed for 30 s, because their holders queued for memory behind statements without one | The queue for permits also counts the progress of that for memory | See the end |
+| A value of 50 MB was computed without room for its copies, and then could not be encoded | It waits for three times its size | |
+
+Two of these runs failed, on a login that timed out or found no log leader, while another cluster ran on the same cores. The first also had a leader election.
+The collector stalled allocations for up to 0.8 s in the script.
