@@ -135,8 +135,79 @@ A profile of the loops was flat, apart from system calls (17%) and the freezing 
 3% in `LinkedHashMap.clear`: an `Accumulator` kept the capacity of its largest transaction, and cleared all of it after each small one. With a map sized for the
 previous batch, that cost vanished and growth took 0.5% (one profile each). The fastutil map that has since replaced it is trimmed in the same way, which was not profiled.
 
+## The generator, huge pages and time slices
+
+The runs of this section are `freight` at scale 1 on nine nodes, on three otherwise idle machines with 32 vCPUs, after a restart and 25 s of warm-up. All
+verified. Most variants ran once, for 12 s, and two runs of the same code differ by about 1 ms at p99 and 1 vCPU, so small differences decide nothing.
+
+**Roofline.** The kernel takes 6 of the 15 vCPUs, for about 130,000 wake-ups per second: 45 µs each. A C program that only echoes messages took 65 to 180 µs
+of CPU time per message on a busy host, so that is the price of waking an idle vCPU and not of our code. A dependent load from 256 MB took 450 ns on small pages and
+240 ns on huge ones. With ingest, expiry, pipelines and checkpoints all switched off, the cluster still used 13.5 of 15.5 vCPUs and the p99 was 5.9 ms; without the reads it used 11.0.
+Neither 8 vCPUs nor 5 ms can therefore be reached by making statements cheaper. They need about half of the wake-ups.
+
+| Variant | vCPUs | Of those, the generator | Correction p50 / p99, ms |
+|---|---|---|---|
+| Before | 15.2 | 2.4 | 2.8 / 9.7 |
+| Heaps committed and touched at the start | 14.2 | 2.3 | 2.9 / 8.0 |
+| Heaps committed at the start, on huge pages | 13.9 | 2.3 | 2.9 / 9.3 |
+| That, with the generator on platform threads and the nodes' other large mappings on huge pages | 13.2 | 1.6 | 2.5 / 7.8 |
+| Huge pages, platform threads and one event loop per node | 10.8 | 1.4 | 2.6 / 9.0 |
+| Huge pages, platform threads, two loops, and each process pinned to four vCPUs | 11.4 | 1.5 | 2.5 / 8.2 |
+| G1 with huge pages | 13.5 | 2.1 | 2.9 / 10.2 |
+| Generational Shenandoah with huge pages, and platform threads | 14.2 | 1.7 | 2.8 / 10.4 |
+
+- **The generator uses platform threads.** A virtual thread needed the timer thread or the poller and then a carrier, for each send and each response.
+  The generator fell from 2.3 or 2.4 vCPUs to between 1.4 and 1.9. This gain is not the server's, and figures from before and after it cannot be compared.
+- **The heap moves to huge pages.** ZGC's heap is shared memory, for which `shmem_enabled` is `never` by default, but `MADV_COLLAPSE` does not depend on that setting. The nodes used
+  11.5 vCPUs against 12.8, or 11.9 with touched small pages. The product collapses the heap as it grows, because committing it would slow every start and take the memory of an idle node.
+  All of a worker's heap was on huge pages in the later runs, but the gain of that form was not measured by itself.
+- **Interactive threads have slices of 0.1 ms and bulk threads of 20 ms**, and checkpoints are bulk threads. Alternating every 5 s in one run, the p99 was 7.2, 6.2 and 6.5 ms
+  with the slices and 11.8, 6.2, 8.3 and 7.5 ms without; in another run, 6.8 against 9.2 and 8.7. The median and the CPU time did not change, nor did a warm closed loop
+  of 32 sessions (19,000 against 19,200 UPDATEs/s). The higher nice value of checkpoints was in both arms of the first of these runs, and in neither of the second.
+
+| Tried, and not adopted | Result |
+|---|---|
+| Unix domain sockets between the nodes of a host | A send takes 23 µs instead of 45. p50 / p99 of 2.8 / 7.9 ms against 3.0 / 8.4, at the same CPU time. No cluster on separate machines would gain |
+| `SCHED_IDLE` for bulk threads | p99 of 7.9 ms against 6.8 with long slices |
+| One follower confirms the leader's term | No difference |
+| One entry in flight | p99 of 6.5 and 10.7 ms, and fewer UPDATEs/s in the closed loop |
+| Event loops spin for 0.2 ms before they sleep | 2 to 3 more vCPUs in the closed loop, and no more UPDATEs/s |
+
+### Against 0.2.0, under the same generator
+
+One run each. In all four, major page faults made the workers run their reads in the look-up pool, which cost 2.2 vCPUs, and 3.4 with 10 reads. The machine held the data of both releases.
+
+| | 0.2.0 | After these changes |
+|---|---|---|
+| Correction p50 / p99, ms | 2.9 / 8.6 | 2.8 / 8.2 |
+| Read by key p50 / p99, ms | 1.6 / 6.6 | 1.6 / 6.9 |
+| vCPUs | 16.2 | 16.4 |
+| With 10 reads per correction: correction p50 / p99, ms | 8.2 / 23 | 9.1 / 27 |
+| With 10 reads per correction: read by key p50, ms | 6.8 | 4,700 |
+
+At one read per correction the releases are level. We did not find a cause of the earlier difference: memory accounting and digests each have about 1% of a loop's profile, and `freight` calls no `random()`.
+The gains above may only offset it. **With 10 reads the new code is worse.** The machine is saturated, and the backlog of reads from the cold start was still 5 s long after 40 s, which 0.2.0 had
+worked off. That also happened before the time slices were added. With all rates at four times scale 1, 24,000 corrections/s, the machine is saturated too, and the p99 is 129 ms; 40,000/s is out of reach.
+
+### Where the time goes now
+
+| Stage, p50 / p99 in ms | `freight` | The same without `fdatasync` | 32 sessions of uniform UPDATEs, three nodes |
+|---|---|---|---|
+| Evaluation on the gateway | 0.36 / 2.8 | 0.36 / 2.9 | 0.10 / 0.7 |
+| Commit call | 2.1 / 6.5 | 1.3 / 5.3 | 1.3 / 2.3 |
+| Of that, on the leader | 1.6 / 5.6 | 0.9 / 4.3 | 1.1 / 1.9 |
+| Of that, replication | 1.1 / 3.1 | 0.6 / 1.9 | 0.8 / 1.3 |
+| Of that, write and `fdatasync` | 0.37 / 1.6 | 0.01 / 0.1 | 0.31 / 0.7 |
+| A read that waits for the frontier | 0.36 / 8.3 | 0.32 / 8.3 | |
+
+The first two columns predate the time slices. The tail of the reads comes from ingest and expiry: without them the wait for the frontier has a p99 of about 2 ms. The closed loop reaches
+19,000 UPDATEs/s, or 20,500 with two loops per node instead of eight. To reach 1.2 times PostgreSQL's 24,000/s, a whole statement must take 1.1 ms, which the leader alone takes now.
+Profiles of point reads and UPDATEs are flat, with about a third of a loop's time in socket calls. The other ratios to PostgreSQL were not measured again.
+
 ## What is left
 
+- `PageFaultMonitor` moves all reads to a pool from 40 major faults per second on, whatever the rate of reads. A threshold relative to that rate could save 2 vCPUs when nearly all data is cached.
+- A small staged commit, such as an expiry, stops the frontier of all tables while it is applied. Its rows could be decoded and summed before the commit.
 - The event loops are the largest cost, and it falls by about 40% when one loop does the work of three. Moving sessions to fewer loops while the load is low would keep the peak rate.
 - An interval between entries that applies only while most sessions are idle, so that no closed loop pays for it.
 - Run the sequencer on JRaft's append thread, and complete commits on the thread that receives the acknowledgment. Each removes one wake-up per entry, about 1% of all.
