@@ -95,6 +95,38 @@ laying out sections and outcome rows on a second thread (about 15%), and hashing
 - **A busy machine cannot rank these variants.** At a load average of 160, the replays of one build ranged from 0.9 to 1.5 cores.
 - **An outcome row that starts at any id** would make the look-up of `id/n` read up to 63 other keys, for every client whose ids look like `order/12345`. Hence the blocks of 64.
 
+## A second round
+
+At 60,000 corrections/s and full ingest the thread was 93% busy, and the aim was to halve its work. The benchmark now has timed ids, as the workload does, and snapshots that are 40 ms old.
+Its profile had 41% in folds, 19% in finding conflicts, 16% in laying out entries and outcome rows, 7% in appending to the tail, and about 10% in the first touches of a request.
+
+| Change | Share of the profile before | After |
+|---|---|---|
+| Sections, outcome rows and the merging of a transaction's changes on a second thread. The tail takes each statement's changes unmerged | 16% | 2%, for the wake-up |
+| The gateway sends the time of an id, which was parsed four times | 3% | 0 |
+| A search of the column index unlinks superseded entries, so a hot group costs its rows and not their changes | 6.6% | 4.0% |
+| Probes of many keys advance together, without branches on loaded values | 7.5% | 5.7% |
+| The column index hashes a batch, and then updates its buckets | 3.2% | 0.9% |
+| A tuple copies columns without an evaluator or a charge for each; sizes are measured without a pattern switch | 5.3% | 5.8%, so no gain is shown |
+
+The shares after are of a smaller total. Cores at twice the full target, with the versions alternating:
+
+| Machine | Old | With the second thread and the id's time | With the probes and folds too | Final |
+|---|---|---|---|---|
+| Shared, at a load average of 50 | 1.25, 1.42, 1.65 | 0.70, 0.85, 0.80 | 1.00, 0.69, 0.88 | 1.12, 1.19, 1.16 |
+| The same, in another order | 1.50, 1.10, 0.95 | 0.97, 0.75, 1.19 | 0.84, 0.71, 0.97 | 0.77, 0.80, 0.68 |
+| Without other work; the host was busy in all but the best run of each | 1.46, 0.84, 0.96 | | 0.69, 0.83, 1.47 | |
+
+The medians on the shared machine fell by about 30%, and the two quiet runs by 18%. **The work was not halved**, and these runs cannot rank the single changes: one build ranged from 0.68 to 1.19.
+What remains is 53% folds, 16% finding conflicts and 14% appending; the [roofline](#roofline) is still a quarter of a core. A cluster at full scale had 32% in folds by row and 26% in whole ones after the first two changes.
+
+Not built:
+
+- **Whole folds on other threads.** The sequencer would still select the changes, which is 30% of such a fold, and fold the hottest groups again. We estimated a gain of 9%.
+- **A flat request**, whose header and changes are one array. At most the 10% of first touches.
+- **An UPDATE that splices encoded columns.** Decoding and encoding rows are about 4% of the profile.
+- **Younger snapshots** would remove folds instead of making them cheaper, but from 15 to 40 ms the folds rise only from 34,000 to 39,000/s: a hot row conflicts at any age.
+
 ## Resubmitted request ids
 
 Outcomes are read while the statements are evaluated, which saves a round trip but made a resubmitted sweep scan again. A statement that scans a range now waits for the outcome
