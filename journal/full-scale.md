@@ -300,3 +300,54 @@ C1 compiler, and the 32-core machine was overloaded by other work, so latencies 
 | CPU of the feed threads per entry, all log replicas | 1.2 ms | 2.6 ms | By one response per worker |
 | Read requests per second, all workers | 1,500 | 3,600 | An index read asks one worker of every three: 4, or 18 |
 | All workers under load, cores | 4.5 | 12.0 | |
+
+## The figures of an early build of 0.3.0
+
+These are from before staging by reference, the warm-up of followers and a replication thread for each follower.
+
+### The machines
+
+24 gateways and workers, 3 log replicas and 4 generators have 8 cores each. Nodes have heaps of 8 GiB, there are 48 partitions with 3 replicas, and TLS is on every connection.
+
+- The network runs through one tunnel thread per machine, on the machine's own cores. An idle round trip took 2.3 to 4.8 ms, and 2.8 ms at the median.
+- The virtual machines share their hosts, and their speeds vary by up to a factor of 2. The leader lost 0.1 to 0.6 cores to steal.
+- Heaps are fixed, with `-XX:+AlwaysPreTouch` and `-XX:+UseTransparentHugePages` (`shmem_enabled=advise`), because these machines provide untouched memory slowly.
+
+```sh
+bin/tidemark workload init freight --url "$URL" --scale 10 --load-sessions 48
+bin/tidemark workload run freight --url "$URL" --ingest-rate 400000 --warmup 50 --duration 25 --hold-interval 100 \
+  --generators 4 --generator-index 0 --run-name first   # and 1, 2, 3
+```
+
+The load of 610 million rows with indexes and views took 421 s. The figures of 0.3.0 are of a build from shortly before that release.
+
+### 6,000 corrections per second
+
+Each run also has 400,000 events/s, expiry, 6,000 reads/s, 100 pipelines/s and three views, and each verified. Latencies are p50 / p99 in ms. L is the median of a correction
+without load. The run of 0.2.0 was on other machines of the same kind, with one generator, so part of the difference is the machines'.
+
+| | 0.3.0, run 1 | 0.3.0, run 2 | 0.2.0 | Target |
+|---|---|---|---|---|
+| L; a read by key without load | 14.1; 10.1 | | 12.2; 11.7 | 3.5 and 3.2 round trips |
+| Correction | 22 / 69 | 21 / 71 | 76 / 266 | 1.25 L / 2 L |
+| Correction during the sweep | 41 / 96 | 37 / 88 | | p99 3 L |
+| Update of a hold, 600/s, during the sweep | 40 / 99 | 36 / 88 | | p99 3 L, at 6,000/s |
+| Read by key | 22 / 79 | 21 / 72 | | |
+| Ingest of 200 events | 55 / 141 | 52 / 133 | 19 s behind | keeps up |
+| Sweep of 5 million holds | 4.6 s | 4.5 s | 25.7 s | 2.5 s |
+| The leader receives + sends, MB/s | 26 + 70 | | 66 + 128 | |
+| Its tunnel thread; its sequencer thread busy | 62%; 34% | | 74% | under 40% each |
+
+Expiry keeps the table at its size, but with fewer and larger DELETEs than the four per second that the generator schedules.
+With 9 workers and half of the ingest, where the leader's network has room, the two releases have about the same latency, and 0.3.0 has the higher p99.
+
+| Fault under load, one run each | Longest correction |
+|---|---|
+| SIGKILL of the leader | 1.1 s; the median is normal 2 s later |
+| SIGKILL of a gateway and worker | 0.8 s |
+| All gateways cut off from only the leader (9 workers, 2,000 corrections/s) | 0.4 s |
+
+### 60,000 corrections per second
+
+With `--correction-rate 60000 --sessions 10000 --read-sessions 7500`, one run of 35 s committed 60,000 corrections/s at 100 / 401 ms, served as many reads, and verified.
+Ingest fell 11 s behind. The limit is the [sequencer thread](../docs/sequencer.md), which was 93% busy; the leader's tunnel was at 61%.

@@ -2,7 +2,8 @@
 
 Release 0.2.0 did not carry the full load on machines as they came. With 400,000 events/s a correction took 76 / 266 ms (p50 / p99), ingest fell
 behind, and a sweep took 26 s. The leader moved 66 + 128 MB/s, and one follower fed 18 workers while the other fed none.
-[The manual](../docs/performance-full-scale.md) has the setup and the results of 0.3.0, and [full-scale.md](full-scale.md) the earlier work.
+[The manual](../docs/performance-full-scale.md) has the setup and the results of 0.3.0, [full-scale.md](full-scale.md) the earlier work, and
+[stalls-after-failures.md](stalls-after-failures.md) the failovers.
 
 ## The roofline
 
@@ -80,10 +81,67 @@ The first version left calls waiting on a dead relay for their whole timeout, wh
 
 With all nine gateways cut off for 20 s under 2,000 corrections/s, the longest correction took 395 ms, and the median rose from 13.5 to 17.5 ms. The history checker
 verified 178,000 statements through that fault and two other partitions. Two statements that were running when the link was cut, a large UPDATE and a pipeline with a
-TRUNCATE, took 11 and 13 s; the cause was not found. On one machine, with every node treated as remote, it verified 43,000 statements through 13 faults.
+TRUNCATE, took 11 and 13 s; the cause was [found later](stalls-after-failures.md). On one machine, with every node treated as remote, it verified 43,000 statements through 13 faults.
+
+## Timing each hop
+
+The next round added histograms of each hop to the test build, and switched variants every 10 s. It had 300 million shipments, 400,000 events/s and 6,000 corrections/s on new machines.
+The times are medians in ms.
+
+| | Idle | First run | With staging by reference and a thread per follower | Entries always compressed |
+|---|---|---|---|---|
+| A heartbeat to a follower | 2.4 to 3.1 | 3 to 14 | not recorded | 5 to 7 |
+| An entry, until it commits | 3.2 | 9 to 46 | 5 to 8 | 9 to 11 |
+| A commit request, at the gateway | | 35 to 68 | 13 to 17 | 18 to 22 |
+| A selective read of a worker | | 4 to 5 | 4 to 5 | 4 to 5 |
+| A point UPDATE, p50 / p99 | 14.4 / 23 | 44 to 80 / 94 to 122 | 23 to 27 / 47 to 85 | 26 to 32 / 54 to 64 |
+
+The last column is from 15 minutes later, when the network was slower; see below for its comparison.
+
+- **One thread compressed and encrypted the entries for both followers.** It used 104 s of CPU time in 180 s. Above 1 MiB outstanding it compressed, which slowed it and kept the backlog above 1 MiB. Replication and the feed
+  now have as many loops as the sessions.
+- **Slow commits caused probes**: every gateway sent five each 10 ms while a commit was older than 50 ms. A leader that still answers is now probed every 200 ms.
+- These two and staging by reference came in one build, so their gains are not separate. By reference, the leader received 19 instead of 26 MB/s, and a sweep took 1.5 s.
+
+## Compression, again
+
+| UPDATE p50 / p99 by interval | A fast network | A congested link to the followers |
+|---|---|---|
+| Entries above 1 MiB outstanding | 26 / 54; 23 / 52 | 36 / 74; 47 / 84; 32 / 71 |
+| **Entries always** | | 29 / 63; 32 / 64; 29 / 55 |
+| Entries always, and Reno instead of BBR | | 30 / 60; 26 / 56; 28 / 54 |
+| Entries never | 26 / 50; 25 / 51 | |
+| Neither entries nor feeds | 25 / 48; 23 / 47 | 74 / 171; 86 / 145; 127 / 216, against 52 to 56 / 90 to 102 in that run |
+| Neither those nor commit requests | 25 / 50; 27 / 54 | |
+| Entries never; always wait to fill a packet | 27 / 58; 27 / 74 | |
+| Entries never; one entry every 1.5 ms | 27 / 55; 26 / 85 | |
+
+The link from the leader to a follower at times carried only about 20 MB/s, with a heartbeat taking 25 ms. Compression loses little on a fast network and wins much on a slow one, so the threshold is gone.
+
+A wrong guess was that BBR's probes of the round trip, which cut the window to four packets for 200 ms, make the p99. Reno gained about 7% of the median and nothing certain of the p99, and CUBIC less, so the system's choice stays.
+Pacing entries and chunks gained nothing, and with staging by reference few chunks remain. A shorter hedge delay, a longer snapshot delay and no batching were tried only in the first run, whose drift was larger than any effect.
+
+## What limits the latency now
+
+- **Idle.** A point UPDATE has eight one-way hops: client, gateway, worker, gateway, leader, follower, leader, gateway, client. A call took 3.2 to 3.3 ms at a TCP round trip of 3.0 ms, and a log commit 3.2 ms, so L is 4.1 to 5.4 round trips
+  and little of it is processing. The target of 3.5 needs two hops fewer. Neither way was built. A worker that forwards the request must also evaluate the statement and own its retries. Followers that acknowledge to the gateway add a third more
+  packets, and make each read wait for the last proposed entry. A read has six hops and takes 3.4 to 4.0 round trips.
+- **Under load** every hop slows with the tunnels: a call to the leader that does no work takes 4.4 to 5.3 instead of 3.3 ms, and 12 to 14 ms at p99. An entry of 60 to 90 KB adds 2 to 5 ms to that, and a request waits 2 to 3 ms for its entry. Four such hops in a row
+  exceed 1.25 L, and their tails 2 L.
+- **The leader's tunnel** is bound by packets. Alone, one was 29% busy with 3,800 small packets/s, 57% with 12,000, and 94 to 99% with 660 to 770 MB/s. The leader has 29,000 packets/s: about 17,000 for commits, 8,000 for read timestamps and the rest for Raft, by the rates of the calls.
+  Getting below 40% takes under 7,000, which is one packet each way per gateway every 8 ms, and that contradicts the latency target.
+- **Payloads sent directly to the replicas were not built.** The leader moves 49 MB/s, 7% of what its tunnel can, and removing the 28 MB/s that it sends would add two packets for each ingest request. By busy time the tunnel is above half, though, and on a congested link to a follower, direct payloads
+  would spread the bytes over 24 links. So this is an estimate and not a comparison.
+- **At 60,000 corrections/s** the sequencer thread is 82 to 90% busy. In a profile from before its last optimizations, folds took 60% of it (by row 32%, as a whole 26%), and metering the size of values 13%. A queue makes more requests conflict, which lengthens the queue.
+
+## Scaling
+
+Independent generators could not be summed: connecting took them between 10 and 40 s, so their measured periods did not overlap, and the sum for 24 workers came out at about 270,000 UPDATEs/s. The manual's figures are the gateways' counters over one common period.
+A repetition with a replication thread per follower is not in the manual, because its nodes were stopped before the generators had verified. It had 202,000 UPDATEs/s with 48 workers, with the sequencer thread at 46% and an entry taking 30 ms to commit, and 98,000 with 24 workers
+while the leader lost 1.9 cores to steal. So the limit for UPDATEs is replication from the leader, and no longer the sequencer.
 
 ## Not done
 
-- Staging by reference, and payloads sent directly to the replicas. Expiry is still staged as rows, and its bursts are the likely cause of the p99.
-- At 60,000 corrections/s the limit is now the sequencer thread, at 92 to 94%, and no longer the leader's tunnel, at 60%.
-- 0.2.0 was not run on the 31 machines, so the full-scale figures of the two releases are from different machines. Scaling from 6 to 48 workers and the soak were not repeated.
+- Faults at 60,000 corrections/s, which leaves no capacity to recover with. They were injected at 30,000/s.
+- 0.2.0 with 300 million shipments on the same machines, because a load takes 11 minutes.
+- The soak of one hour.

@@ -57,3 +57,17 @@ Followers checked their timeout every 83 to 116 ms, and now every 31 to 44 ms. T
 A timeout that adapts to the leader's jitter was considered and not built: the goal for a pause is met with 500 ms, and these machines do stall for 200 ms.
 
 After an election every cursor used to avoid its follower for 3 s, because the new leader delivers first. It now returns if the follower delivers within 50 ms.
+
+## At a higher load
+
+| 24 workers, 30,000 corrections/s, 400,000 events/s | Until the new leader led | Longest correction | The median is back after |
+|---|---|---|---|
+| Killed; the new leader had only ordered samples | 442 ms | 2.3 s | 8 s |
+| Paused; the new leader had restarted 30 s before | 509 ms | 1.6 s | 5 s |
+| Cut off; the new leader had led | about 600 ms | 1.4 s | 2 s |
+| Killed; the new leader had led (another run, 6 million shipments) | 66 ms | 0.7 s | 1 s |
+
+So the goals are missed at this load. Samples load the code, but 3,000 probably do not reach the optimizing compiler, and this load takes 55% of a warm sequencer thread, so a backlog drains slowly. A build with 25,000 samples was run, but a replica that
+had already led won its election, so the gain is unknown. It kept a follower's thread 13 to 41% busy for two minutes, and was not adopted.
+
+Killing a gateway costs its sessions 0.8 to 1.8 s, with and without these changes. All of them reconnect at once, with TLS and SCRAM, and look up their outcomes. That was not profiled.
