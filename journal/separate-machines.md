@@ -124,7 +124,7 @@ Pacing entries and chunks gained nothing, and with staging by reference few chun
 ## What limits the latency now
 
 - **Idle.** A point UPDATE has eight one-way hops: client, gateway, worker, gateway, leader, follower, leader, gateway, client. A call took 3.2 to 3.3 ms at a TCP round trip of 3.0 ms, and a log commit 3.2 ms, so L is 4.1 to 5.4 round trips
-  and little of it is processing. The target of 3.5 needs two hops fewer. Neither way was built. A worker that forwards the request must also evaluate the statement and own its retries. Followers that acknowledge to the gateway add a third more
+  and little of it is processing. The target of 3.5 needs two hops fewer. Neither way was built. A worker that forwards the request must also evaluate the statement and own its retries. Followers that acknowledge to the gateway would add an estimated third more
   packets, and make each read wait for the last proposed entry. A read has six hops and takes 3.4 to 4.0 round trips.
 - **Under load** every hop slows with the tunnels: a call to the leader that does no work takes 4.4 to 5.3 instead of 3.3 ms, and 12 to 14 ms at p99. An entry of 60 to 90 KB adds 2 to 5 ms to that, and a request waits 2 to 3 ms for its entry. Four such hops in a row
   exceed 1.25 L, and their tails 2 L.

@@ -64,7 +64,7 @@ After an election every cursor used to avoid its follower for 3 s, because the n
 |---|---|---|---|
 | Killed; the new leader had only ordered samples | 442 ms | 2.3 s | 8 s |
 | Paused; the new leader had restarted 30 s before | 509 ms | 1.6 s | 5 s |
-| Cut off; the new leader had led | about 600 ms | 1.4 s | 2 s |
+| Cut off; the new leader had led | 680 ms | 1.4 s | 2 s |
 | Killed; the new leader had led (another run, 6 million shipments) | 66 ms | 0.7 s | 1 s |
 
 So the goals are missed at this load. Samples load the code, but 3,000 probably do not reach the optimizing compiler, and this load takes 55% of a warm sequencer thread, so a backlog drains slowly. A build with 25,000 samples was run, but a replica that
