@@ -10,7 +10,6 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
-import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.plan.AggregateLayout;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
@@ -50,10 +49,7 @@ public final class ExecutablePlan {
         settingNames = Plans.collectSettings(plan.source());
         resultTypeHash = hashTypes(listResultTypes(plan));
         writeStrategy = WriteStrategy.choose(plan, dataflow);
-        callsSleep = Plans.containsNode(
-                plan.source(),
-                node -> Plans.listOwnExpressions(node).stream()
-                        .anyMatch(expression -> Expressions.containsNode(expression, Sleep::isCall)));
+        callsSleep = Plans.callsSleep(plan.source());
         deterministic = !callsSleep
                 && settingNames.isEmpty()
                 && !Plans.containsNode(plan.source(), ExecutablePlan::variesByExecution);

@@ -60,7 +60,7 @@ public final class PhysicalPlanner {
                 isLinear,
                 isLinear || analysis.isStateless(plan),
                 isIndexed,
-                !isIndexed && chooseParallelism(findSource(plan)) == PhysicalPlan.Parallelism.QUERIES_AND_WRITES);
+                !isIndexed && chooseParallelism(plan, findSource(plan)) == PhysicalPlan.Parallelism.QUERIES_AND_WRITES);
     }
 
     /** Plans the loading of {@code plan} by {@code keyColumns}, a result of {@link PlanAnalysis#findKeyColumns}, or of all its rows if there are none. */
@@ -220,7 +220,9 @@ public final class PhysicalPlanner {
                             ? planCounted(aggregate.input(), findSummedColumns(aggregate))
                             : plannedInput.get(),
                     aggregate,
-                    keyColumns.isEmpty() ? chooseParallelism(input.source()) : PhysicalPlan.Parallelism.NONE);
+                    keyColumns.isEmpty()
+                            ? chooseParallelism(aggregate, input.source())
+                            : PhysicalPlan.Parallelism.NONE);
         }
         if (aggregate.keys().isEmpty()
                 && !ExtremeLookups.listExtremes(aggregate).isEmpty()) {
@@ -240,8 +242,9 @@ public final class PhysicalPlanner {
                 : plan;
     }
 
-    private PhysicalPlan.Parallelism chooseParallelism(Plan source) {
-        if (!(source instanceof Plan.Join) || !analysis.isDrivenByScan(source)) {
+    /** Calls of {@code pg_sleep} anywhere in {@code consumer} must add up, and need the session's thread to be cancelled. */
+    private PhysicalPlan.Parallelism chooseParallelism(Plan consumer, Plan source) {
+        if (!(source instanceof Plan.Join) || !analysis.isDrivenByScan(source) || Plans.callsSleep(consumer)) {
             return PhysicalPlan.Parallelism.NONE;
         }
         return analysis.isResumableJoinOfTables(source)

@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.expression.Sleep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,13 @@ public final class Plans {
      */
     public static boolean readsTables(Plan plan) {
         return containsNode(plan, node -> node instanceof Plan.Scan || node instanceof Plan.ViewScan);
+    }
+
+    public static boolean callsSleep(Plan plan) {
+        return containsNode(
+                plan,
+                node -> listOwnExpressions(node).stream()
+                        .anyMatch(expression -> Expressions.containsNode(expression, Sleep::isCall)));
     }
 
     /** Passes every expression of every node to {@code visitor}. */
