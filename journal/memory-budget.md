@@ -97,8 +97,22 @@ At ten times its sizes, `OverloadTest` had completed 11 of 4,000 large statement
 | Fixed timeouts refused a queue that was advancing | A timeout starts again with each grant | |
 | Hundreds of statements allocated a first batch and then waited with it, which filled the queue | While 64 wait, a new statement queues before it starts | With the next row: 283 of 300, in a script with most of those loads; 80 of 3,000 at scale 10 |
 | A large waiter evicted hundreds of small ones | The first waiter is the oldest that fits without evictions | |
-| No permit was freed for 30 s, because their holders queued for memory behind statements without one | The queue for permits also counts the progress of that for memory | See the end |
+| No permit was freed for 30 s, because their holders queued for memory behind statements without one | The queue for permits also counts the progress of that for memory | Alone it was worse: 9 UPDATEs after several minutes, and the run was stopped |
+| 15,000 sessions, idle transactions and the share of small work, which was subtracted twice, left no waiter room | Idle work keeps a quarter of what the sessions leave | All 3,000 UPDATEs at scale 10 |
 | A value of 50 MB was computed without room for its copies, and then could not be encoded | It waits for three times its size | |
 
 Two of these runs failed, on a login that timed out or found no log leader, while another cluster ran on the same cores. The first also had a leader election.
 The collector stalled allocations for up to 0.8 s in the script.
+
+### The last runs at scale 10
+
+| Version | Test | UPDATEs of 3,000 | Slowest point write |
+|---|---|---|---|
+| Before the last three changes | Passed, and each kind of statement then completed alone | 80 | 24 s on the flooded gateway, 1.1 s elsewhere |
+| With them, beside other clusters on the same four cores | **Failed**: 104 queries got 57P03, because the log leader did not answer, and one login failed. No point write failed | 3,000 | 10 to 14 s on all gateways |
+
+We did not trace that failure, and did not repeat the run on idle cores. In it, 2 of about 1,260 large queries completed: the others reached their timeout of 120 s in a queue that took
+over 10 minutes, or were refused. Most of that queue were 10,000 transactions that ran and were then refused as idle work. Refusing those before they run would shorten it.
+
+The five cases of widening views and indexes also ran with ten times their rows, up to 20 GB of view rows for each replica. Every statement completed, and all nodes served
+for the 15 to 35 s that they were observed afterwards. The cases do not wait until the views are built.
