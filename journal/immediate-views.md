@@ -49,27 +49,41 @@ claims", so neither has the cheaper folds that followed it.
 In one profile of `update_point`, on a shared machine, the deltas and their look-ups took 19% of the samples of the sessions' threads,
 and 17% of the sequencer's.
 
-## freight, and writes to the small side of a join
+## freight
 
-These ran on one node, on four cores of a machine that other work overloaded, so they show only large differences. `freight` had 600,000
-shipments and the rates of scale 0.1. Its join is a key join, so only its two views of counts are immediate.
+The same machine and three nodes; the commit itself against its parent. The tables had scale 0.1 and the rates scale 1, with 2,500
+sessions, 14 s of warm-up, 6 s of steady load and a sweep of 498,000 holds. The versions alternated three times, and every run verified.
+The host took CPU time from the second pair of runs. The join of `freight` is a key join, so only its two views of counts are immediate.
 
 | | Deferred | Immediate |
 |---|---|---|
-| The node's CPU time in 6 s of `freight`, s | 10.4; 12.5; 11.0 | 11.5; 11.1; 10.1 |
-| Correction p99, ms | 40; 119; 18 | 35; 238; 15 |
-| UPDATE of the group column of one row that joins 50,000 facts, ms, 6 statements | 4 to 14 | 105 to 378 |
-| DELETE of 250,000 of 500,000 facts, ms | 745; 527 | 896; 464 |
+| Correction, steady, p50, ms | 2.6; 3.3; 2.8 | 2.3; 3.3; 2.9 |
+| Correction, steady, p99, ms | 9.3; 11.7; 9.5 | 6.8; 18.4; 12.9 |
+| Correction during the sweep, p99, ms | 31; 232; 48 | 132; 219; 37 |
+| Ingest, steady, p50, ms | 7.3; 8.7; 7.7 | 6.5; 9.0; 8.0 |
+| Read of a view, steady, p50, ms | 2.1; 2.5; 2.2 | 1.5; 2.1; 1.9 |
+| Sweep, s | 0.63; 0.82; 0.70 | 0.58; 0.85; 0.76 |
+| CPU time of the whole run, with the load and the generator, s | 810; 794; 773 | 688; 772; 715 |
 
-In the second immediate run, which shared its cores with a test suite, ingest fell seconds behind.
+The latency of writes does not differ beyond the spread of the runs. I had expected ingest to get slower. Reads of views were faster
+in each pair, and the runs took about 10% less CPU time, for a reason that I did not profile.
+
+## Large writes to the inputs of a join
+
+One node on four cores of an overloaded machine, two alternations, so only large differences count.
+
+| | Deferred, ms | Immediate, ms |
+|---|---|---|
+| UPDATE of the group column of one row that joins 50,000 facts, 6 statements | 4 to 14 | 105 to 378 |
+| DELETE of 250,000 of 500,000 facts | 745; 527 | 896; 464 |
 
 ## The decision
 
 Immediate views win where a write reads a busy view, by more than I had expected, and reads by key gain little, because gateways
-already cache busy groups. They were not adopted:
+already cache busy groups. On `freight` they are level. So they did not lose on these workloads, and the decision rests on other costs:
 
-- **Every write to an input pays**, whether or not any write reads the view: 8 to 15% above. The product's first measure is the
-  latency of plain corrections and of ingest, and those must not get slower.
+- **Every write to a view's columns pays**, whether or not any write reads the view: 8 to 15% of the highest rate of the UPDATEs
+  in `dispatch`, and point UPDATEs must not get slower.
 - **The cost of a point UPDATE has no bound.** It grows with the rows that its row joins, and past 8,192 of them it is staged.
 - **They replace nothing.** `max` over a join still needs anchors, other aggregates need the replicas' partial results, and other joins
   need the maintainers. They would be a sixth strategy, of 1,300 lines, with a part in every path of a commit.
@@ -81,3 +95,6 @@ stored views.
 The median latency of `guard_join_sum` and `settle_balance` is the same in both designs, and only the tail differs. That suggests
 that the gap is the cost of folding a hot group, which I did not profile. Keeping a busy group's value current in the sequencer, as
 it does for the head of a queue, might then give deferred views the same fold at no cost to writers. That is not built.
+
+If guards matter more than these costs, immediate views are the faster design, and this decision should be reopened. The comparison
+on `dispatch` should then be repeated with the present folds.
