@@ -103,3 +103,33 @@ of three runs of 3 s on a warm cluster.
 These ratios probably overstate the gain. The commits ran one after the other instead of alternately, and the baseline's
 vCPUs waited for the host for 8% of their CPU time, against 1%. The baseline also ran an ingest between its repeats, at
 323,000 rows/s (182,000 to 419,000). The later commit's ingest figure is for 256 sessions, so the two are not comparable.
+
+## `freight` on one machine, at e4cd473 and after
+
+The manual's figures are of the commit "Run a join that calls pg_sleep on one thread". The host withheld 3, 7 and 4 s of CPU time in its runs, and 15, 32 and 4 s in those of 0.2.0.
+Both releases were about twice as slow as in the earlier runs below, and we did not find out why. The runs followed the load at once, and the disk took 140 to 240 MB/s of merges in one of them.
+The earlier runs, each release under its own generator:
+
+| Measure | 0.3.0 | 0.2.0 | Goal |
+|---|---|---|---|
+| Correction, steady, p50 | 3.8, 3.8, 3.8 | 3.8, 3.8, 3.4 | None |
+| Correction, steady, p99 | 11.7, 12.5, 13.6 | 12.0, 11.2, 10.8 | 5: **missed** |
+| Correction during the sweep, p99 | 35, 34, 30 | 33, 81, 34 | 10: **missed** |
+| Correction in the 5 s after it, p99 | 34, 25, 18 | 37, 49, 35 | 10: **missed** |
+| Longest correction during and after the sweep | 109, 108, 101 | 126, 134, 113 | 250: met |
+| Hold writer during the sweep, p99 | 819, 118, 70 | 881, 2,572, 97 | 20: **missed** |
+| Hold writer in the 5 s after it, p99 | 1,253, 348, 105 | 926, 2,392, 238 | 20: **missed** |
+| Read by key, steady, p50 | 2.2, 2.0, 1.8 | 2.1, 1.8, 1.6 | None |
+| Read by key, steady, p99 | 10.2, 10.1, 9.5 | 9.3, 7.8, 7.3 | None |
+| Sweep of 5 million rows, s | 4.4, 3.9, 3.4 | 4.3, 4.9, 3.8 | 2.5: **missed** |
+
+## Failover, on release 0.2.0
+
+Two nodes were killed after the sweep of a run with `--warmup 8 --duration 8 --after-sweep 36`. All three runs verified.
+
+| Measure | Result, s |
+|---|---|
+| Longest correction after a SIGKILL of the leader | 0.85, 0.83, 0.77 |
+| Correction p99 in the second after a SIGKILL of a gateway and worker | 0.41, 0.42, 0.37 |
+
+![Correction p99 per second: 7 to 16 ms in steady state, up to 25 ms around the sweep, 795 ms for the second after the leader is killed and 420 ms after a worker is](sweep-latency.svg)

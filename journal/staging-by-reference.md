@@ -82,6 +82,18 @@ They were measured only together, on four cores of a shared machine with three n
 Reads do not wait for the disk, so this shows the first change only; the gain of the second is not measured. `freight` overloaded those cores with either version.
 Not tried: range tombstones for an index that the scan follows, which would save one of the three runs, and reusing the scanning replica's chunk.
 
+With both changes, at scale 1 on nine nodes, alternating on one data directory, all verified:
+
+| | Rows | References |
+|---|---|---|
+| Sweep, s | 4.3, 4.6, 4.5 | 3.6, 4.4, 3.7 |
+| Correction p99 in it, ms | 42, 50, 52 | 64, 78, 55 |
+| Hold writer p99 in it, ms | 229, 1,384, 1,171 | 2,195, 1,360, 477 |
+| Steady correction p99, with the expiry, ms | 14, 24, 18 | 20, 23, 23 |
+
+References now give the shorter sweep on one machine too, and still the higher p99. Choosing rows while all nodes share a host would recover that. We did not,
+because every local test and fault campaign would then stop covering references, unless it gave its nodes different host names.
+
 ## Wrong guesses
 
 - To make the workers' scan one explicit call, I first evaluated a statement on the gateway until it turned out large, and then started over. The tests that a sweep scans
