@@ -8,10 +8,85 @@ current commands.
 
 ## Release 0.3.0
 
-The comparison with PostgreSQL (TPC-B and `dispatch`) was measured at af8bdac. The vCPUs waited for the host for at most 1.1% of their CPU time.
+The manual's `dispatch` tables and microbenchmarks were measured at e5beb4e, "Run a join that calls pg_sleep on one thread", against PostgreSQL 18.6. The vCPUs waited for the host for 37%, 11% and 4% of
+their CPU time in the runs at 512 sessions, and for 23%, 9% and 4% in the others. The two `dispatch` measurements did not alternate, and the generator changed between them.
+TPC-B and [the earlier `dispatch` table](#dispatch-at-af8bdac) were measured at af8bdac. The vCPUs waited for the host for at most 1.1% of their CPU time.
 `freight` was measured at e4cd473, against release 0.2.0 at b4e78fc. There the wait was 1.0%, 0.2% and 0.1% in the runs of 0.3.0, and 1.6%, 0.5% and 0.1% in those of 0.2.0.
 Whole runs, with the start and the checks, took 1,426 to 1,541 CPU seconds against 1,397 to 1,548.
-The microbenchmarks and the failover figures that the manual labels as release 0.2.0 were measured at abd1ff8.
+The failover figures of release 0.2.0 were measured at abd1ff8.
+
+## dispatch, at af8bdac
+
+```sh
+compare --parts micro,dispatch --benchmarks update_uniform --rows 100000 --sessions 512 \
+  --parcels 1000000 --input-rate 10000 --warmup 1 --duration 3 --repeats 1   # three times
+```
+
+Each [shape](../docs/workload.md#dispatch) runs for 3 s on 512 sessions. Each repetition starts new servers, and the microbenchmark is their only other warm-up, so
+the figures include JIT compilation. PostgreSQL has plain views, and runs the guards, the settlements, `claim_sightings` and the mix at SERIALIZABLE. All runs verified.
+
+| Shape | Tidemark, per s | PostgreSQL, per s | Ratio | Goal | Tidemark's p99, ms | Its probe's p99, ms |
+|---|---|---|---|---|---|---|
+| `update_point` | 72,700 (68,898 to 73,522) | 24,599 (23,123 to 26,586) | 3.0 | 5: **missed** | 17 (17 to 18) | 12 (12 to 19) |
+| `upsert` | 85,196 (81,566 to 88,251) | 15,944 (15,734 to 17,429) | 5.3 | 5: met | 10 (10 to 12) | 10 (10 to 14) |
+| `update_from_join` | 32,524 (31,535 to 32,760) | 4,269 (4,124 to 7,240) | 7.6 | 10: **missed** | 28 (28 to 28) | 22 (20 to 22) |
+| `guard_subquery_sum` | 29,118 (28,957 to 30,024) | 7,812 (7,087 to 7,858) | 3.7 | 10: **missed** | 31 (30 to 33) | 27 (24 to 27) |
+| `guard_not_exists` | 29,054 (27,322 to 29,070) | 11,684 (10,920 to 11,934) | 2.5 | 10: **missed** | 38 (36 to 42) | 26 (22 to 50) |
+| `guard_join_sum` | 20,545 (19,922 to 22,447) | 2,362 (2,330 to 2,377) | 8.7 | 10: **missed** | 37 (37 to 39) | 36 (35 to 41) |
+| `guard_join_max` | 14,350 (13,445 to 14,640) | 1,861 (1,611 to 1,865) | 7.7 | 10: **missed** | 55 (54 to 59) | 102 (72 to 154) |
+| `guard_join_large` | 7,369 (6,952 to 7,371) | 357 (316 to 387) | 20.6 | 10: met | **106 (104 to 112)** | 1,655 (1,638 to 1,778) |
+| `settle_balance` | 16,140 (15,661 to 16,691) | 1,231 (1,188 to 1,382) | 13.1 | 10: met | 64 (60 to 64) | 57 (49 to 57) |
+| `settle_with_max` | 6,599 (5,625 to 6,620) | 1,054 (947 to 1,064) | 6.3 | 10: **missed** | **146 (132 to 188)** | 1,647 (1,630 to 2,114) |
+| `claim_task` | 7,324 (6,783 to 7,400) | 841 (809 to 884) | 8.7 | 10: **missed** | **261 (246 to 268)** | 51 (49 to 64) |
+| `claim_sightings` | 2,068 (1,847 to 2,153) | 1,778 (1,556 to 2,556) | 1.2 | 10: **missed** | **1,638 (1,597 to 1,737)** | 48 (48 to 51) |
+| `read_sum_view` | 57,277 (55,572 to 59,064) | 68,353 (58,208 to 81,331) | 0.84 | 2: **missed** | 21 (19 to 22) | 16 (14 to 17) |
+| `read_minmax_view` | 17,787 (16,503 to 18,111) | 111,283 (91,282 to 122,179) | 0.16 | 2: **missed** | 63 (59 to 67) | 40 (38 to 44) |
+| `read_join_view` | 44,427 (41,988 to 44,942) | 51,847 (47,105 to 53,988) | 0.86 | 2: **missed** | 37 (36 to 39) | 9 (8 to 11) |
+| Mix of all | 10,264 (9,960 to 10,278) | 1,574 (1,553 to 1,700) | 6.5 | 10: **missed** | 1,016 (934 to 1,212) | 358 (236 to 504) |
+
+- The goal for a write shape's p99 is 100 ms. `guard_join_large` has **0.36** of the rate of `guard_join_sum`; the goal is 0.5.
+- **A saturating shape slows unrelated statements.** The probe updates another table, and waits about 1.6 s beside `guard_join_large` and `settle_with_max`.
+  Its goal of 20 ms applies at half of a shape's highest rate, which was not measured.
+- The writers of inputs were offered 10,000 writes/s. Beside the view reads they reached that on Tidemark, and 6,000 to 9,100 on PostgreSQL, whose views are plain.
+  On Tidemark they reached **3,100 to 3,600** beside `settle_with_max`, and 6,900 to 9,900 beside `settle_balance`,
+  `claim_sightings` and the mix; on PostgreSQL, 1,100 to 1,900 beside these four.
+- The goals at 64 sessions and for large statements were not measured against PostgreSQL.
+
+## Microbenchmarks, on release 0.2.0
+
+Measured at abd1ff8. Each run takes 3 s on 2 million rows, at READ COMMITTED. Statements are prepared unless noted, and each server uses
+the best of 32, 256 and 1,024 sessions. Builds and tests used up to three of the 32 vCPUs during parts of the measurement.
+
+```sh
+compare --parts micro --rows 2000000 --warmup 1 --duration 3 --clients jdbc_prepared,jdbc_literal,pgbench_prepared,pgbench_literal
+```
+
+| Work, per second | Client | Sessions | Tidemark | PostgreSQL | Ratio | Goal |
+|---|---|---|---|---|---|---|
+| Point UPDATE, uniform keys | JDBC | 1,024 and 1,024 | 170,207 (154,422 to 180,010) | 33,253 (29,068 to 35,628) | 5.12 | 2: met |
+|  | JDBC, literals | 1,024 and 1,024 | 128,121 (126,648 to 141,291) | 28,622 (27,168 to 29,600) | 4.48 | 2: met |
+|  | pgbench | 1,024 and 1,024 | 163,848 (155,083 to 179,482) | 35,585 (34,279 to 35,920) | 4.6 | 2: met |
+|  | pgbench, literals | 1,024 and 256 | 156,143 (151,367 to 160,174) | 29,838 (28,237 to 32,144) | 5.23 | 2: met |
+| Point UPDATE, Zipf | JDBC | 1,024 and 32 | 115,978 (105,100 to 126,068) | 7,941 (7,658 to 9,149) | 14.6 | 10: met |
+|  | JDBC, literals | 1,024 and 32 | 147,760 (126,791 to 149,050) | 9,780 (9,454 to 11,137) | 15.1 | 10: met |
+|  | pgbench | 1,024 and 1,024 | 172,093 (148,310 to 190,807) | 11,378 (10,603 to 11,394) | 15.1 | 10: met |
+|  | pgbench, literals | 1,024 and 1,024 | 160,860 (150,928 to 161,347) | 11,943 (11,076 to 12,210) | 13.5 | 10: met |
+| One hot row | JDBC | 1,024 and 1,024 | 135,124 (131,104 to 138,453) | 815 (687 to 936) | 166 | 100: met |
+| Blind pipelines of 35 INSERTs | JDBC | 1,024 and 32 | 25,614 (24,875 to 27,520) | 5,679 (4,916 to 7,395) | 4.51 | 2: met |
+| Atomic batches of 35 UPDATEs | JDBC | 1,024 and 32 | 22,083 (21,548 to 23,576) | 7,933 (7,267 to 9,830) | 2.78 | 2: met |
+| Default-mode pipelines of 50 UPDATEs | JDBC | 1,024 and 32 | 13,165 (12,512 to 13,708) | 6,126 (5,728 to 6,138) | 2.15 | None |
+| Ingest with a maintained aggregate, rows | JDBC | 32 and 32 | 1,497,300 (1,335,000 to 1,735,000) | 325,700 (302,000 to 358,000) | 4.6 | 2: met |
+| Point reads | JDBC | 1,024 and 256 | 285,168 (254,802 to 306,841) | 316,928 (296,280 to 355,365) | 0.9 | 1.5: **missed** |
+|  | JDBC, literals | 1,024 and 256 | 242,501 (219,243 to 246,296) | 186,065 (185,665 to 186,313) | 1.3 | 1.5: **missed** |
+|  | pgbench | 1,024 and 1,024 | 317,974 (301,691 to 321,151) | 304,890 (299,207 to 306,238) | 1.04 | 1.5: **missed** |
+|  | pgbench, literals | 1,024 and 1,024 | 297,853 (289,322 to 304,173) | 212,167 (203,047 to 213,664) | 1.4 | 1.5: **missed** |
+
+**Tidemark needs many sessions for these rates**, because each statement has a higher latency. With 32 sessions it served 19,900
+uniform UPDATEs/s against PostgreSQL's 24,000 (one run each). A point read also asks the leader for its timestamp, which makes it strictly
+serializable across nodes; PostgreSQL's reads all go to its primary.
+
+A default-mode pipeline is 50 transactions on Tidemark and one on PostgreSQL. It takes one replication round and not 50: 32 sessions
+completed 5,900 pipelines per second.
 
 ## The sweep and the highest rate against PostgreSQL, at abd1ff8
 
