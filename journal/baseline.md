@@ -9,7 +9,7 @@ current commands.
 ## Release 0.3.0
 
 The manual's `dispatch` tables and microbenchmarks were measured at e5beb4e, "Run a join that calls pg_sleep on one thread", against PostgreSQL 18.6. The vCPUs waited for the host for 37%, 11% and 4% of
-their CPU time in the runs at 512 sessions, and for 23%, 9% and 4% in the others. The two `dispatch` measurements did not alternate, and the generator changed between them.
+their CPU time in the runs at 512 sessions, and for 23%, 9% and 4% in the others. These runs did not alternate with those of af8bdac, and the generator has changed since.
 TPC-B and [the earlier `dispatch` table](#dispatch-at-af8bdac) were measured at af8bdac. The vCPUs waited for the host for at most 1.1% of their CPU time.
 `freight` was measured at e4cd473, against release 0.2.0 at b4e78fc. There the wait was 1.0%, 0.2% and 0.1% in the runs of 0.3.0, and 1.6%, 0.5% and 0.1% in those of 0.2.0.
 Whole runs, with the start and the checks, took 1,426 to 1,541 CPU seconds against 1,397 to 1,548.
