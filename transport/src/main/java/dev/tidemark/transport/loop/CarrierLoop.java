@@ -28,7 +28,9 @@ public final class CarrierLoop extends ManualIoEventLoop {
         this.longSlicePool = longSlicePool;
         runQueue = new RunQueue(name, this::wakeup);
         Thread thread = VirtualThreads.createThread(
-                runQueue, name, bindToLoop(() -> FastThreadLocalThread.runWithFastThreadLocal(this::runUntilStopped)));
+                runQueue::executeLoopSlice,
+                name,
+                bindToLoop(() -> FastThreadLocalThread.runWithFastThreadLocal(this::runUntilStopped)));
         setOwningThread(thread);
         thread.start();
     }

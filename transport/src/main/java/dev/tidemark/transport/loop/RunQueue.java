@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs slices in FIFO order on one carrier. Virtual threads are not preempted, so {@link #checkProgress} replaces a carrier
@@ -19,6 +20,9 @@ final class RunQueue implements Executor {
     /** Bounds a slice that blocks its carrier in a system call, a page fault or a class initializer. */
     private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Thousands of queued slices would otherwise keep the loop from its sockets until the calls on them time out. */
+    private static final long MAX_LOOP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final String name;
@@ -26,6 +30,14 @@ final class RunQueue implements Executor {
     private final Queue<Runnable> slices = new ConcurrentLinkedQueue<>();
     private volatile Carrier carrier;
     private volatile boolean closed;
+    private volatile @Nullable LoopSlice lastLoopSlice;
+
+    private record LoopSlice(Runnable slice, long queuedNanos) implements Runnable {
+        @Override
+        public void run() {
+            slice.run();
+        }
+    }
 
     /** {@code ioWakeUp} ends a slice that waits for I/O. */
     RunQueue(String name, Runnable ioWakeUp) {
@@ -49,6 +61,13 @@ final class RunQueue implements Executor {
         }
     }
 
+    /** As {@link #execute}, for a slice of the event loop. After {@link #MAX_LOOP_DELAY_NANOS} it runs on a thread of its own. */
+    void executeLoopSlice(Runnable slice) {
+        LoopSlice queued = new LoopSlice(slice, System.nanoTime());
+        lastLoopSlice = queued;
+        execute(queued);
+    }
+
     /** Returns false on other threads, and on a carrier that has been replaced. */
     boolean isOnCarrier() {
         return Thread.currentThread() == carrier.thread;
@@ -69,6 +88,11 @@ final class RunQueue implements Executor {
         }
         long cpuNanos = THREADS.getThreadCpuTime(current.thread.threadId());
         long nowNanos = System.nanoTime();
+        if (lastLoopSlice instanceof LoopSlice queued
+                && nowNanos - queued.queuedNanos() > MAX_LOOP_DELAY_NANOS
+                && slices.remove(queued)) {
+            current.createThread(queued).start();
+        }
         if (sliceCount != current.delayingSlice) {
             current.delayingSlice = sliceCount;
             current.delayStartCpuNanos = cpuNanos;

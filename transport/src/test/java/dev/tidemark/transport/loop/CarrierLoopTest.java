@@ -81,6 +81,28 @@ class CarrierLoopTest {
     }
 
     @Test
+    void servesTheLoopBeforeALongQueueOfShortSlicesHasDrained() throws Exception {
+        startLoop(Sockets.createIoHandlerFactory());
+        int sliceCount = 100_000;
+        AtomicInteger startedCount = new AtomicInteger();
+        AtomicBoolean stopped = new AtomicBoolean();
+        for (int index = 0; index < sliceCount; index++) {
+            loop.getRunQueue().execute(() -> {
+                startedCount.incrementAndGet();
+                spinFor(stopped.get() ? 0 : 200_000);
+            });
+        }
+        try {
+            // The first task may run at a position that the loop took before the queue was full.
+            loop.submit(() -> {}).get();
+            Thread.sleep(10);
+            assertThat(loop.submit(startedCount::get).get()).isLessThan(sliceCount);
+        } finally {
+            stopped.set(true);
+        }
+    }
+
+    @Test
     void resumesAParkedThreadWhenItsLoopStops() throws Exception {
         startLoop(Sockets.createIoHandlerFactory());
         CompletableFuture<Thread> started = new CompletableFuture<>();
