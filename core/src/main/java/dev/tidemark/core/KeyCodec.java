@@ -92,9 +92,11 @@ public final class KeyCodec {
                 writeInteger(writer, interval.getSpanMicros());
             }
             case Row row -> {
+                int startLength = writer.getLength();
                 startRow(writer);
                 for (Object element : row.getValues()) {
                     writeValue(writer, element);
+                    Limits.checkEncodingSize(writer.getLength() - startLength);
                 }
                 finishRow(writer);
             }

@@ -53,7 +53,21 @@ public final class Limits {
     /** Most bytes that a transaction can write and still read, or roll back to a savepoint. */
     public static final int MAX_READABLE_WRITE_BYTES = 64 << 20;
 
+    /** A sort holds about seven copies of an encoding before it counts them. The longest computed value always fits. */
+    private static final long MAX_ENCODING_BYTES =
+            Math.max(MAX_MESSAGE_BYTES + MAX_ROW_BYTES, Runtime.getRuntime().maxMemory() / 12);
+
     private Limits() {}
+
+    /** Aborts the statement with 53200 if the encoding of a computed row or key has grown to {@code byteCount} bytes, too many for this heap. */
+    static void checkEncodingSize(int byteCount) {
+        if (byteCount > MAX_ENCODING_BYTES) {
+            throw SqlException.createAbort(SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
+                    .withDetail(
+                            "A row that is sorted, grouped or joined exceeds " + (MAX_ENCODING_BYTES >> 20) + " MiB.")
+                    .withHint("Compute smaller values."));
+        }
+    }
 
     /** Throws 54000 if {@code statementCount} exceeds {@link #MAX_TRANSACTION_STATEMENTS}. */
     public static void checkStatementCount(int statementCount) {

@@ -29,6 +29,7 @@ public final class ValueCodec {
         writer.writeUnsigned(values.length);
         for (Object value : values) {
             writeValue(writer, value);
+            Limits.checkEncodingSize(writer.getLength());
         }
         return writer.toByteArray();
     }
