@@ -83,9 +83,15 @@ We ran 49 single statements on 0.2.0 and on this version, with heaps of 1 GiB: s
 |---|---|
 | Both complete | 45, among them an array of 5 million elements, a set of 10 million, and a row of four values of 60 MB |
 | 0.2.0 loses the node, this version completes | 2: nested functions of 60 MB, and a self-join on values of 4 MB |
-| 0.2.0 completes, this version answers 53200 | 2: an array of 10 million texts, which takes about half of the heap, and `array_agg` of 2,500 copies of one text of 100 kB, which counts as 250 MB and then as its encoding |
+| 0.2.0 completes, this version answered 53200 | 2: an array of 10 million texts, and `array_agg` of 2,500 copies of one text of 100 kB |
 
-The documented limit of 0.2.0 was a third of the heap. It did not count these values.
+The documented limit of 0.2.0 was a third of the heap. The first array takes about half of it, and is still refused; 5.7 million texts fit.
+
+We first blamed the second refusal on the array's encoding. The cause was the key that preserves the input order: it makes equal rows distinct, where 0.2.0 stored one with a count.
+The key is now omitted if it cannot change the result, because each argument is constant or a sort key. Without `ORDER BY`, repeated values still count like distinct ones:
+`array_agg(n % 10)` of 3 million rows completed in 0.2.0, and gets 53200 on 1 GiB.
+
+Sorting such an array stopped the node, and so did sorting `ARRAY[x, x, x]` of 50 MB each, because a sort encodes a row several times before it counts it. One encoding is now limited to a twelfth of the heap.
 
 ## Waiting instead of refusing
 

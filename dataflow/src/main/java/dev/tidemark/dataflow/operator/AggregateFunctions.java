@@ -61,15 +61,11 @@ final class AggregateFunctions {
 
     private static @Nullable Object collectValues(AggregateCall call, ValueMultiset values) {
         List<Row> inputs = new ArrayList<>();
-        long[] repeatedBytes = {0};
         ObjLongConsumer<Object> collector = (value, count) -> {
             if (count + inputs.size() > Limits.MAX_ROW_BYTES) {
                 throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, call.function() + " has too many input rows");
             }
             inputs.addAll(Collections.nCopies((int) count, (Row) value));
-            // Copies share their value here, but not once the result is encoded.
-            repeatedBytes[0] += (count - 1) * Row.estimateValueBytes(((Row) value).get(0));
-            ValueMeter.reserveBytes(repeatedBytes[0]);
         };
         if (call.distinct()) {
             values.forEachDistinct(collector);

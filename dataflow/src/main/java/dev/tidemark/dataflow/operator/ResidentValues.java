@@ -7,6 +7,7 @@ import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.dataflow.source.RowSizeLimit;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -59,6 +60,10 @@ final class ResidentValues implements ValueMultiset {
         int previousSize = counts.size();
         counts.merge(value, diff, (left, right) -> left + right == 0 ? null : left + right);
         int sizeChange = counts.size() - previousSize;
+        if (usage.needsCopies() && diff != sizeChange) {
+            // Copies share their value here, but not once the result is encoded.
+            memory.reserveBytes((diff - sizeChange) * RowSizeLimit.measureValue(((Row) value).get(0)));
+        }
         if (sizeChange == 0) {
             return;
         }

@@ -3,7 +3,12 @@ package dev.tidemark.dataflow.operator;
 import dev.tidemark.sql.plan.AggregateLayout;
 
 /** What the outputs of an aggregation need of the values of one key. */
-record ValueUsage(boolean needsLeast, boolean needsGreatest, boolean needsDistinct, boolean needsCollection) {
+record ValueUsage(
+        boolean needsLeast,
+        boolean needsGreatest,
+        boolean needsDistinct,
+        boolean needsCollection,
+        boolean needsCopies) {
     static ValueUsage of(AggregateLayout layout, int keyIndex) {
         return new ValueUsage(
                 layout.outputs().contains(new AggregateLayout.Extreme(keyIndex, false)),
@@ -13,7 +18,11 @@ record ValueUsage(boolean needsLeast, boolean needsGreatest, boolean needsDistin
                                 output instanceof AggregateLayout.Distinct distinct && distinct.keyIndex() == keyIndex),
                 layout.outputs().stream()
                         .anyMatch(output ->
-                                output instanceof AggregateLayout.Collect collect && collect.keyIndex() == keyIndex));
+                                output instanceof AggregateLayout.Collect collect && collect.keyIndex() == keyIndex),
+                layout.outputs().stream()
+                        .anyMatch(output -> output instanceof AggregateLayout.Collect collect
+                                && collect.keyIndex() == keyIndex
+                                && !collect.call().distinct()));
     }
 
     boolean needsAnyValue() {

@@ -1,7 +1,9 @@
 package dev.tidemark.sql.plan;
 
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -44,7 +46,15 @@ public record AggregateCall(
 
     /** Returns whether the result depends on the order of the rows that {@code order} does not separate. */
     public boolean followsInputOrder() {
-        return isOrdered(function) && !distinct;
+        return isOrdered(function) && !distinct && !arguments.stream().allMatch(this::isIdenticalInTies);
+    }
+
+    /** Rows that need no tie-breaker are stored once with a count, whatever their number. */
+    private boolean isIdenticalInTies(Expression argument) {
+        boolean isExactSortKey = !argument.type().isArray()
+                && !Values.canDiffer(argument.type())
+                && order.stream().map(Ordering::key).anyMatch(argument::equals);
+        return (isExactSortKey || Expressions.collectColumns(argument).isEmpty()) && !Expressions.isVolatile(argument);
     }
 
     /** Breaks ties by {@code inputOrder}, so that all calls over the same rows see them in the same order. */

@@ -111,6 +111,7 @@ class OverloadTest {
         }
         runEachLoadAlone();
         assertLargeValuesComplete();
+        assertRepeatedValuesAreCollected();
         assertExcessiveValuesAreRefused();
     }
 
@@ -126,11 +127,24 @@ class OverloadTest {
         }
     }
 
+    /** Each would exceed the memory of a statement if it stored every input row. */
+    private void assertRepeatedValuesAreCollected() throws SQLException {
+        try (Connection connection = cluster.connect(1)) {
+            for (String arguments : List.of(
+                    "repeat('x', 100000)", "repeat((n % 2)::text, 100000) ORDER BY repeat((n % 2)::text, 100000)")) {
+                String query = "SELECT cardinality(array_agg(" + arguments + ")) FROM generate_series(1, 2500) n";
+                assertThat(readLong(connection, query)).as(query).isEqualTo(2_500);
+            }
+        }
+    }
+
     private void assertExcessiveValuesAreRefused() throws SQLException {
         try (Connection connection = cluster.connect(1)) {
             for (String columns : List.of(
                     String.join(", ", Collections.nCopies(100, "repeat('x', 60000000)")),
                     "string_to_array(repeat('x,', 30000000), ',')",
+                    "array_agg(repeat('x', 100000)) FROM generate_series(1, 2500) n GROUP BY n / 10000 ORDER BY 1",
+                    "ARRAY[x, x, x] FROM (SELECT max(repeat(id::text, 50000000)) x FROM docks WHERE id = 1 GROUP BY visits) s ORDER BY 1",
                     "('[' || repeat('1,', 30000000) || '1]')::jsonb")) {
                 assertThatThrownBy(() -> executeAll(connection, "SELECT " + columns))
                         .isInstanceOfSatisfying(
