@@ -117,7 +117,16 @@ The collector stalled allocations for up to 0.8 s in the script.
 | Before the last three changes | Passed, and each kind of statement then completed alone | 80 | 24 s on the flooded gateway, 1.1 s elsewhere |
 | With them, beside other clusters on the same four cores | **Failed**: 104 queries got 57P03, because the log leader did not answer, and one login failed. No point write failed | 3,000 | 10 to 14 s on all gateways |
 
-We did not trace that failure, and did not repeat the run on idle cores. In it, 2 of about 1,260 large queries completed: the others reached their timeout of 120 s in a queue that took
+We traced it in two runs side by side, each on four cores of its own, with a client that read one row twice a second. For the first 40 s the flooded node's heap was
+75 to 99% full, and single allocations stalled for up to 2.2 s. A session whose statement waits takes about twice the 8 KiB that it counts. The node's one event loop read its sockets only after
+every runnable session had run, which took 7 to 10 s, while the call for a snapshot times out after 2 s. The loop now passes the queue after 50 ms.
+
+| Loop | Slowest read in those 40 s | Login |
+|---|---|---|
+| Waits for all sessions | 30.3 s; after 30 s a failed attempt means 57P03 | 57P03 after 21 s |
+| Passes them | 8.2 s | Completed in 16 s |
+
+Afterwards the processors were nearly idle for five minutes, because the queue for memory advanced by about one stalled client in 3 s. In the failed run, 2 of about 1,260 large queries completed: the others reached their timeout of 120 s in a queue that took
 over 10 minutes, or were refused. Most of that queue were 10,000 transactions that ran and were then refused as idle work. Refusing those before they run would shorten it.
 
 The five cases of widening views and indexes also ran with ten times their rows, up to 20 GB of view rows for each replica. Every statement completed, and all nodes served
