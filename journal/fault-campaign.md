@@ -187,7 +187,7 @@ one run; `ReleaseCompatibilityTest` opens a small data directory of each release
 
 The target is 1 s at the median and 2 s at worst after one node is killed, paused or cut off. The `history` run of 34d04c5 met both.
 **On an overloaded machine, at abd1ff8, a fault of the leader missed the median, and in one `freight` run also the worst case.** On an idle machine,
-[killed nodes met both](../docs/performance.md#the-freight-workload) under the full `freight` load; pauses and partitions were not timed there.
+[killed nodes met both](baseline.md#failover-on-release-020) under the full `freight` load; pauses and partitions were not timed there.
 
 | Load | Load average | Faults | Count | Median | Worst |
 |---|---|---|---|---|---|
