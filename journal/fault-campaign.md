@@ -272,3 +272,10 @@ Three TLS clusters of six machines ran two rounds of 300 s under power losses, p
 Five of the six rounds verified 1,060,020 statements. In the sixth all workers stopped, on a [fold across ADD COLUMN](interactive-transactions.md#folding-across-add-column).
 The campaign's 196,205 statements had one violation: TM001 for the one RETURNING row of a small INSERT that had shared a stage with the large UPDATE after it.
 We fixed the system in both cases, and left the checker as it was. At least 205 operations reached the 20 s socket timeout, mostly around power losses; they were not traced.
+
+## The second check before release 0.3.0
+
+The 20 s timeouts were clients of a gateway that had lost power; see [separate machines](separate-machines.md). With staging by reference and the shared view caches, three
+history runs on seven machines verified under power losses of one node, a majority and all, as did `freight` with seven sweeps and an independent replay of 1,108 large writes.
+One of two local campaigns had a violation that needs no fault: two overlapping submissions of one block both committed, after a DELETE that both rolled back to a savepoint had
+given them different row counts. No data was wrong. The second COMMIT compared only the writes that were kept. It now fails if it undid any, because an outcome does not hold their rows.

@@ -259,7 +259,8 @@ final class RecordedOutcomes {
                         && signature.interaction().submissionId() == own.submissionId())) {
             return;
         }
-        boolean differs = sent.hasQueryAfterWrite();
+        // An outcome holds too little of an undone write to compare its result.
+        boolean differs = sent.hasQueryAfterWrite() || !own.undoneWrites().isEmpty();
         for (int index = 0; index < sent.getWrites().size(); index++) {
             long rowCount = sent.getWrites().get(index).rowCount();
             differs |= rowCount != outputs.get(index).rowCount()

@@ -34,6 +34,7 @@ final class SentResults {
     }
 
     void addFailedWrite(Statement statement, SqlError error) {
+        submissionId = statement.context().seed();
         addUndoneWrite(
                 undoneWrites.size(),
                 new OutcomeSignature.UndoneWrite(
