@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * frame, which lets the server move the idle connection to the event loop of its lane.
  */
 record Preamble(int version, long clusterHash, boolean encrypted, Lane lane) {
-    static final int PROTOCOL_VERSION = 3;
+    static final int PROTOCOL_VERSION = 4;
 
     private static final int MAGIC = 0x54444D4B;
     private static final int ENCODED_BYTES = 16;
