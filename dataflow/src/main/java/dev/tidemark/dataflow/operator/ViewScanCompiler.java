@@ -115,7 +115,7 @@ final class ViewScanCompiler {
                         new Expression.Constant(Row.of(values.toArray()), type.toArrayType())));
             }
         }
-        return Optimizer.createViewScan(fragment, scan.access(), Expressions.combineConjuncts(conjuncts), catalog);
+        return Optimizer.createViewScan(fragment, Expressions.combineConjuncts(conjuncts), catalog);
     }
 
     private static boolean hasFilteredScan(Plan plan) {

@@ -28,6 +28,10 @@ final class SimulatedGateway {
         return plans;
     }
 
+    long getCacheHitCount() {
+        return shared.results().getHitCount();
+    }
+
     /** Each actor needs its own, because a refresh of a shared snapshot would block outside of the simulation. */
     ClusterCoordinator createCoordinator() {
         Services own = Services.create(0, platform, limits, QueryResources.createStandalone(), cluster, cluster);

@@ -7,6 +7,7 @@ import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.AggregateLayout;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,12 +56,35 @@ public record ViewFragment(
                 List.copyOf(columns.subList(keyWidth, columns.size())));
     }
 
-    /** Returns the conjuncts of {@code filter}, over the output, that select whole groups and cannot fail. */
+    /**
+     * Returns conditions that {@code filter}, over the output, implies, that select whole groups, and that fail for all rows or for
+     * none. They alone may narrow a read, because its stored rows, their corrections and the definition must have the same groups.
+     */
     public List<Expression> selectKeyConjuncts(@Nullable Expression filter) {
-        return Expressions.splitConjuncts(filter).stream()
-                .filter(conjunct -> Expressions.collectColumns(conjunct).length() <= getGroupWidth()
-                        && !LinearPlan.canFail(conjunct))
-                .toList();
+        List<Expression> selected = new ArrayList<>();
+        for (Expression conjunct : Expressions.splitConjuncts(filter)) {
+            if (Expressions.collectColumns(conjunct).length() <= getGroupWidth() && !canFailForSomeRows(conjunct)) {
+                selected.add(conjunct);
+            } else if (conjunct instanceof Expression.Or or) {
+                List<List<Expression>> disjuncts =
+                        or.operands().stream().map(this::selectKeyConjuncts).toList();
+                if (disjuncts.stream().noneMatch(List::isEmpty)) {
+                    selected.add(new Expression.Or(disjuncts.stream()
+                            .map(Expressions::combineConjuncts)
+                            .toList()));
+                }
+            }
+        }
+        return selected;
+    }
+
+    /** An operand such as {@code current_setting('app.tenant')} fails in a comparison whatever the row is. */
+    private static boolean canFailForSomeRows(Expression conjunct) {
+        return conjunct instanceof Expression.Comparison || conjunct instanceof Expression.AnyComparison
+                ? Expressions.getChildren(conjunct).stream()
+                        .anyMatch(operand ->
+                                !Expressions.collectColumns(operand).isEmpty() && LinearPlan.canFail(operand))
+                : LinearPlan.canFail(conjunct);
     }
 
     public ViewFragment withCopies(List<TableDefinition.Index> copies) {

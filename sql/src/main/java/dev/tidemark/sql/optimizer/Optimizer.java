@@ -1,5 +1,7 @@
 package dev.tidemark.sql.optimizer;
 
+import com.google.common.collect.Lists;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
@@ -14,7 +16,7 @@ import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.RelationValidator;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.Repeatability;
-import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.PlanValidator;
 import java.util.ArrayList;
@@ -103,17 +105,21 @@ public final class Optimizer {
         return new Relation.Union(inputs, union.inputColumns(), union.columns());
     }
 
-    /** Returns the read of the output rows of {@code fragment} that satisfy {@code filter}, with its key conjuncts pushed into the definition. */
-    public static Plan.ViewScan createViewScan(
-            ViewFragment fragment, AccessPath access, @Nullable Expression filter, Catalog catalog) {
-        Plan selected =
-                new Plan.Filter(fragment.rows(), Expressions.combineConjuncts(fragment.selectKeyConjuncts(filter)));
+    /**
+     * Returns the read of the output rows of {@code fragment} that satisfy {@code filter}. The same key conjuncts choose its access
+     * path and are pushed into its definition, so the path omits no stored group that the definition yields.
+     */
+    public static Plan.ViewScan createViewScan(ViewFragment fragment, @Nullable Expression filter, Catalog catalog) {
+        List<Expression> keyConjuncts = fragment.selectKeyConjuncts(filter);
+        List<SqlType> types = fragment.table().getColumnTypes();
+        Relation.Scan stored = new Relation.Scan(
+                fragment.table(), Lists.transform(LinearPlan.createColumns(types), Column.class::cast));
         return new Plan.ViewScan(
                 fragment.table().id(),
-                access,
+                new AccessPathSelector(stored).selectRead(keyConjuncts).path(),
                 filter,
-                replan(selected, catalog),
+                replan(new Plan.Filter(fragment.rows(), Expressions.combineConjuncts(keyConjuncts)), catalog),
                 fragment.getGroupWidth(),
-                fragment.table().getColumnTypes());
+                types);
     }
 }

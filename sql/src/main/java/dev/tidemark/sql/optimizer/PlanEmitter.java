@@ -338,7 +338,6 @@ final class PlanEmitter {
             return new Plan.Scan(table.id(), access, filter, table.getColumnTypes());
         }
         Catalog catalog = context.getViewCatalog();
-        return context.runNested(
-                () -> Optimizer.createViewScan(catalog.getFragment(table.id()), access, filter, catalog));
+        return context.runNested(() -> Optimizer.createViewScan(catalog.getFragment(table.id()), filter, catalog));
     }
 }
