@@ -166,7 +166,7 @@ final class CommitRound {
         long sendNanos = services.platform().getNanos();
         switch (services.sequencer().sendOnce(request, state.getCancellation())) {
             case SequencerResponse.Committed committed -> {
-                return createResult(committed);
+                return CommittedResults.computeResult(() -> createResult(committed));
             }
             case SequencerResponse.Mismatch mismatch ->
                 catchUp(mismatch, services.platform().getNanos() - sendNanos);

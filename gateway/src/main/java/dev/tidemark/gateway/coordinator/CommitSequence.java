@@ -49,8 +49,12 @@ final class CommitSequence {
                         result.errorTimestamp(),
                         state.getProgress().statistics());
             }
-
-            result = runRound(null);
+            try {
+                result = runRound(null);
+            } catch (SqlException e) {
+                // The earlier rounds have committed, which an exception would hide.
+                result = createFailedResult(e.getError(), List.of());
+            }
         }
     }
 

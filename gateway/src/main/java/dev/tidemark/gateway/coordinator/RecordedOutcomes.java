@@ -234,7 +234,7 @@ final class RecordedOutcomes {
             StatementOutput output = statement.isDiscarded() ? null : remaining.next();
             results.add(
                     output == null || isOwnStage
-                            ? Results.takeResult(statement, output)
+                            ? CommittedResults.computeResult(() -> Results.takeResult(statement, output))
                             : replay.createResult(statement, output));
         }
         return results;

@@ -61,6 +61,7 @@ final class ResubmittableTransaction implements Transaction {
     @Override
     public StatementResult bufferWrite(
             Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
+        dropReplayOfUndoneId(requestId);
         if (replay == null
                 && requestId != null
                 && !requestId.equals(checkedId)
@@ -81,6 +82,14 @@ final class ResubmittableTransaction implements Transaction {
                 sent.addFailedWrite(statement, e.getError());
             }
             throw e;
+        }
+    }
+
+    /** ROLLBACK TO SAVEPOINT may have undone the assignment of an id, together with all writes that were replayed under it. */
+    private void dropReplayOfUndoneId(@Nullable TransactionId id) {
+        if (replay != null && replayedCount == 0 && !replay.getOutcome().id().equals(id)) {
+            replay = null;
+            checkedId = null;
         }
     }
 
@@ -149,6 +158,7 @@ final class ResubmittableTransaction implements Transaction {
         TransactionId id = bufferedId != null
                 ? bufferedId
                 : endIndex == steps.size() ? lastId : steps.get(endIndex - 1).transactionId();
+        dropReplayOfUndoneId(id);
         if (replay == null) {
             sent.endTransaction(Objects.requireNonNull(id));
             return delegate.commit(steps, lastId, cancellation);

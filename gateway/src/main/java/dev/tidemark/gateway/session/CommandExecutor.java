@@ -42,7 +42,8 @@ final class CommandExecutor {
             case SessionCommand.Rollback(boolean chain) -> tag = endTransaction(false, chain);
             case SessionCommand.Savepoint(String name) -> machine.createSavepoint(name);
             case SessionCommand.ReleaseSavepoint(String name) -> machine.releaseSavepoint(name);
-            case SessionCommand.RollbackToSavepoint(String name) -> machine.rollBackToSavepoint(name);
+            case SessionCommand.RollbackToSavepoint(String name) ->
+                store.closeOpenedSince(machine.rollBackToSavepoint(name));
             case SessionCommand.Show(String name) -> {
                 machine.answerQueue();
                 results.sendRows(
@@ -63,8 +64,9 @@ final class CommandExecutor {
     private void changeSession(SessionCommand command) {
         switch (command) {
             case SessionCommand.SetTransaction set -> applyModes(set.modes(), set.sessionDefault());
-            case SessionCommand.SetSetting set -> settings.setValue(set.name(), set.value(), set.local());
-            case SessionCommand.ResetAll _ -> settings.resetAll();
+            case SessionCommand.SetSetting set ->
+                settings.setValue(set.name(), set.value(), set.local(), machine.getPosition());
+            case SessionCommand.ResetAll _ -> settings.resetAll(machine.getPosition());
             case SessionCommand.Prepare prepare ->
                 store.addStatement(
                         prepare.name(), preparer.prepareStatement(prepare.statement(), prepare.parameterTypes()));
@@ -82,9 +84,9 @@ final class CommandExecutor {
             machine.requireTransactionBlock("AND CHAIN");
         }
         boolean readOnly = settings.getValues().readOnly();
-        boolean committed = commit && machine.commit();
+        boolean committed = commit && machine.commit(chain);
         if (!commit) {
-            machine.rollBack();
+            machine.rollBack(chain);
         }
         store.endTransaction(committed);
         if (chain) {
@@ -99,7 +101,7 @@ final class CommandExecutor {
         Boolean readOnly = modes.readOnly();
         if (readOnly != null) {
             Setting setting = sessionDefault ? Setting.DEFAULT_TRANSACTION_READ_ONLY : Setting.TRANSACTION_READ_ONLY;
-            settings.setValue(setting.getKey(), readOnly.toString(), !sessionDefault);
+            settings.setValue(setting.getKey(), readOnly.toString(), !sessionDefault, machine.getPosition());
         }
     }
 
@@ -132,8 +134,8 @@ final class CommandExecutor {
             throw new SqlException(
                     SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }
+        settings.resetAll(machine.getPosition());
         store.closePortalsAndCursors();
         store.removeNamedStatements();
-        settings.resetAll();
     }
 }

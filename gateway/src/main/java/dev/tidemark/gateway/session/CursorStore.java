@@ -33,11 +33,13 @@ final class CursorStore {
         final List<ResultColumn> columns;
         final RowStream rows;
         final boolean held;
+        final long savepointNumber;
         boolean committed;
         boolean exhausted;
         boolean failed;
 
-        Cursor(Action.Declare declaration, RowStream rows) {
+        Cursor(Action.Declare declaration, long savepointNumber, RowStream rows) {
+            this.savepointNumber = savepointNumber;
             this.columns = declaration.columns();
             this.held = declaration.held();
             this.rows = rows;
@@ -52,8 +54,8 @@ final class CursorStore {
         return cursors.containsKey(name);
     }
 
-    /** Takes ownership of {@code rows}. */
-    void addCursor(Action.Declare declaration, UpdateCursor rows) {
+    /** Takes ownership of {@code rows}. {@code savepointNumber} is that of the session's latest savepoint. */
+    void addCursor(Action.Declare declaration, long savepointNumber, UpdateCursor rows) {
         try {
             if (hasCursor(declaration.name())) {
                 throw new SqlException(
@@ -69,11 +71,11 @@ final class CursorStore {
             throw e;
         }
         if (!declaration.held()) {
-            putCursor(declaration, rows);
+            putCursor(declaration, savepointNumber, rows);
             return;
         }
         SpillQueue copy = new SpillQueue();
-        putCursor(declaration, Cursors.create(copy::pollBatch, copy::close));
+        putCursor(declaration, savepointNumber, Cursors.create(copy::pollBatch, copy::close));
         try {
             rows.drain(copy::add);
         } catch (RuntimeException e) {
@@ -82,8 +84,9 @@ final class CursorStore {
         }
     }
 
-    private void putCursor(Action.Declare declaration, UpdateCursor rows) {
-        cursors.put(declaration.name(), new Cursor(declaration, new RowStream(rows, memory.getContext())));
+    private void putCursor(Action.Declare declaration, long savepointNumber, UpdateCursor rows) {
+        cursors.put(
+                declaration.name(), new Cursor(declaration, savepointNumber, new RowStream(rows, memory.getContext())));
     }
 
     List<ResultColumn> getColumns(String name) {
@@ -136,6 +139,10 @@ final class CursorStore {
             closeCursors(cursor -> !cursor.held || !(committed || cursor.committed));
             cursors.values().forEach(cursor -> cursor.committed = true);
         }
+    }
+
+    void closeOpenedSince(long savepointNumber) {
+        closeCursors(cursor -> cursor.savepointNumber >= savepointNumber);
     }
 
     void closeAll() {

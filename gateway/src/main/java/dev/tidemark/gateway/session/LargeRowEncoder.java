@@ -10,33 +10,32 @@ import java.util.function.Consumer;
 
 /** Counts the copies that the encoding of a large row makes: as text, in a line and as bytes. */
 final class LargeRowEncoder {
-    /** The rows of a write may be committed, so the pool must not refuse them. They are encoded one at a time instead. */
+    /** The pool must not refuse the rows of a committed transaction. They are encoded one at a time instead. */
     private static final Semaphore WRITE_PERMIT = new Semaphore(1, true);
 
     private LargeRowEncoder() {}
 
     /** Returns an encoder that passes its rows to {@code encoder}, which must not block. */
-    static Consumer<Row> wrap(Consumer<Row> encoder, Action action, MemoryContext memory) {
-        boolean isWrite = action instanceof Action.Write;
+    static Consumer<Row> wrap(Consumer<Row> encoder, Action action, boolean mayBeCommitted, MemoryContext memory) {
         return row -> {
             long rowBytes = row.estimateHeapBytes();
             if (rowBytes < ValueMeter.LARGE_BYTES) {
                 encoder.accept(row);
                 return;
             }
+            // COPY builds a whole line, and a DataRow one value at a time.
+            long copyBytes = action instanceof Action.CopyOut ? 2 * rowBytes : measureLargestValue(row);
             try (MemoryContext copies = memory.createChild()) {
-                if (isWrite) {
+                if (mayBeCommitted) {
                     WRITE_PERMIT.acquireUninterruptibly();
-                    copies.addBytes(measureLargestValue(row));
+                    copies.addBytes(copyBytes);
                 } else {
-                    // COPY builds a whole line, and a DataRow one value at a time.
-                    copies.acquireBytes(
-                            action instanceof Action.CopyOut ? 2 * rowBytes : measureLargestValue(row), rowBytes);
+                    copies.acquireBytes(copyBytes, rowBytes);
                 }
                 // The copies are counted already.
                 MemoryContext.UNTRACKED.run(() -> encoder.accept(row));
             } finally {
-                if (isWrite) {
+                if (mayBeCommitted) {
                     WRITE_PERMIT.release();
                 }
             }

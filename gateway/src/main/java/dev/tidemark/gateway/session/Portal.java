@@ -34,6 +34,8 @@ final class Portal {
     private State state = State.NEW;
     private Description description = Description.NONE;
     private boolean columnsPinned;
+    private boolean committed;
+    private long savepointNumber;
     private @Nullable SuspendedResult suspendedResult;
 
     enum State {
@@ -165,11 +167,26 @@ final class Portal {
         statement.pinColumns();
     }
 
-    void start() {
+    /** Returns the number of the session's latest savepoint when the portal started. */
+    long getSavepointNumber() {
+        return savepointNumber;
+    }
+
+    void start(long lastSavepointNumber) {
+        savepointNumber = lastSavepointNumber;
         state = State.STARTED;
         if (description == Description.NONE) {
             pinColumns();
         }
+    }
+
+    /** Records that the result belongs to a transaction that has committed, so that neither a cancellation nor a limit may fail it. */
+    void markCommitted() {
+        committed = true;
+    }
+
+    boolean isCommitted() {
+        return committed;
     }
 
     void setDescription(Description newDescription) {

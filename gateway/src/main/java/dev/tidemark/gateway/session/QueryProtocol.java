@@ -67,6 +67,7 @@ final class QueryProtocol {
                     SqlState.UNDEFINED_PARAMETER,
                     "there is no parameter $" + statement.getParameterTypes().size());
         }
+        resources.settings().bindStatement(statement.getVisibleText());
         Portal portal = createPortal(statement, Row.EMPTY, Formats.TEXT, 0);
         portal.setDescription(Portal.Description.IF_ROWS);
         executor.executePortal(portal, 0, position);
@@ -83,6 +84,7 @@ final class QueryProtocol {
 
     void handleBind(FrontendMessage.Bind bind) {
         PreparedStatement statement = store.getStatement(bind.statementName());
+        resources.settings().bindStatement(statement.getVisibleText());
         preparer.revalidatePlan(statement);
         Row parameters = preparer.decodeParameters(statement, bind);
         Portal portal = createPortal(statement, parameters, bind.resultFormats(), reader.getLastMessageBytes());

@@ -10,6 +10,7 @@ import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.wire.Formats;
 import dev.tidemark.gateway.wire.MessageWriter;
@@ -50,6 +51,16 @@ final class ResultWriter {
         this.activity = resources.activity();
     }
 
+    /** Refuses a statement whose rows cannot be sent. Otherwise its transaction could commit before that shows. */
+    static void checkEncodable(CompiledStatement statement) {
+        List<ResultColumn> columns = statement.getAction() instanceof Action.CopyOut copy
+                ? copy.columns()
+                : statement.planned().columns();
+        if (columns != null) {
+            columns.forEach(column -> ValueFormats.checkOutputSupported(column.type()));
+        }
+    }
+
     /** Ends a statement that returns no rows. An empty {@code tag} is that of the empty statement. */
     void sendCompletion(Portal portal, String tag) {
         sendDescription(portal);
@@ -64,7 +75,7 @@ final class ResultWriter {
     /** Sends rows that the gateway has computed. */
     void sendRows(Portal portal, List<Row> rows, int maxRowCount, ZoneId zone) {
         long sizeBytes = rows.stream().mapToLong(Row::estimateHeapBytes).sum();
-        if (sizeBytes > MemoryPool.GUARANTEED_BYTES) {
+        if (sizeBytes > MemoryPool.GUARANTEED_BYTES && !portal.isCommitted()) {
             // No statement has passed the pool with these rows, and the client may never read them.
             try (MemoryContext admitted = memory.createChild()) {
                 admitted.reserveBytes(sizeBytes);
@@ -146,10 +157,9 @@ final class ResultWriter {
 
     private long streamRows(
             Portal portal, RowStream rows, int maxRowCount, Function<MessageWriter, Consumer<Row>> encoderFactory) {
-        // The rows of a write may belong to a commit, whose acknowledgment a late cancellation must not turn into an
-        // error.
-        boolean isWrite = portal.getPlan().getAction() instanceof Action.Write;
-        Cancellation cancellation = isWrite ? new Cancellation() : activity.getCancellation();
+        // A write may commit while its portal is suspended.
+        boolean mayBeCommitted = portal.isCommitted() || portal.getPlan().getAction() instanceof Action.Write;
+        Cancellation cancellation = mayBeCommitted ? new Cancellation() : activity.getCancellation();
         boolean isSubscription = portal.getPlan().getKind() == StatementKind.SUBSCRIBE;
         Runnable beforeFetch = () -> {
             activity.checkConnected();
@@ -158,7 +168,7 @@ final class ResultWriter {
             }
         };
         Consumer<Row> encoder = LargeRowEncoder.wrap(
-                encoderFactory.apply(writer), portal.getPlan().getAction(), memory);
+                encoderFactory.apply(writer), portal.getPlan().getAction(), mayBeCommitted, memory);
         ParallelRowWriter parallelWriter = null;
         long rowCount = 0;
         activity.setPhase(SessionActivity.Phase.SENDING, null);

@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.admission.MemoryAccount;
 import dev.tidemark.gateway.admission.WorkAccount;
+import dev.tidemark.gateway.coordinator.CommittedResults;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionRegistry;
@@ -74,6 +75,18 @@ final class Session implements AutoCloseable {
 
     /** Serves messages until a {@link ConnectionClosedException} ends the session. */
     void run() {
+        try {
+            serveMessages();
+        } catch (ConnectionClosedException e) {
+            SqlError reason = e.getFatalError();
+            if (reason != null && reason.state().isRetryable() && machine.hasCommittedInPipeline()) {
+                throw new ConnectionClosedException(CommittedResults.createError(reason));
+            }
+            throw e;
+        }
+    }
+
+    private void serveMessages() {
         sendReadyForQuery();
         while (true) {
             FrontendMessage message = null;
@@ -95,9 +108,9 @@ final class Session implements AutoCloseable {
             return reader.readMessage(interruptCheck);
         }
         FrontendMessage message = reader.hasMessage() ? reader.readMessage(interruptCheck) : awaitRestOfPipeline();
-        if (message instanceof FrontendMessage.Query) {
+        if (message != Signal.SYNC && expectsReady(message)) {
             // If an earlier Execute fails, this Query is skipped like any other message before Sync.
-            machine.answerQueue();
+            machine.flushResults();
         }
         return message;
     }
@@ -180,7 +193,7 @@ final class Session implements AutoCloseable {
             store.endTransaction(true);
         }
         machine.endPipeline();
-        settings.endPipeline(inBlock, writer::writeParameterStatus);
+        settings.endPipeline(machine.getPosition(), writer::writeParameterStatus);
         writer.writeReadyForQuery(machine.getStatus());
         work.getMemory().releaseClaims();
         inPipeline = false;

@@ -78,7 +78,9 @@ final class StatementExecutor {
 
     /** Runs or resumes {@code portal}. {@code maxRowCount} limits the rows that are sent, never those that are written. */
     void executePortal(Portal portal, int maxRowCount, Position position) {
-        resources.activity().getCancellation().throwIfCancelled();
+        if (!portal.isCommitted()) {
+            resources.activity().getCancellation().throwIfCancelled();
+        }
         preparer.checkAllowed(portal.getPlan().parsed());
         resources.activity().startStatementTimer(settings.getValues().statementTimeoutMillis());
         if (portal.getState() == Portal.State.NEW) {
@@ -90,7 +92,12 @@ final class StatementExecutor {
         results.sendDescription(portal);
         if (portal.getState() == Portal.State.SUSPENDED) {
             resources.activity().beginStatement(portal.getStatement().getVisibleText());
-            results.sendPage(portal, portal.resume(), maxRowCount, getZone());
+            Runnable sender = () -> results.sendPage(portal, portal.resume(), maxRowCount, getZone());
+            if (portal.isCommitted()) {
+                ResultReceiver.sendCommitted(sender);
+            } else {
+                sender.run();
+            }
         } else if (portal.getState() == Portal.State.FINISHED
                 && portal.getPlan().planned().columns() != null) {
             results.sendCompletion(portal, ResultWriter.formatTag(portal, 0));
@@ -105,9 +112,10 @@ final class StatementExecutor {
                         .coordinator()
                         .refreshCatalog(resources.activity().getCancellation()))
                 : portal.getPlan();
-        portal.start();
+        portal.start(machine.getLastSavepointNumber());
         machine.beginStatement(compiled.localQuery() != null ? StatementKind.SESSION : compiled.getKind());
         access.checkStatement(compiled, settings.getValues().readOnly());
+        ResultWriter.checkEncodable(compiled);
         resources.metrics().recordStatement(compiled.getKind());
         long startMicros =
                 resources.activity().beginStatement(portal.getStatement().getVisibleText());
@@ -154,7 +162,10 @@ final class StatementExecutor {
                 throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
             }
             settings.setValue(
-                    name, (String) change[1].evaluate(Row.EMPTY, context), change[2].isTrue(Row.EMPTY, context));
+                    name,
+                    (String) change[1].evaluate(Row.EMPTY, context),
+                    change[2].isTrue(Row.EMPTY, context),
+                    machine.getPosition());
         }
     }
 
@@ -172,7 +183,7 @@ final class StatementExecutor {
                 asOfTimestamp,
                 last,
                 portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes(),
-                receiver);
+                trackCommit(portal, receiver));
     }
 
     private void submitWrite(Portal portal, StatementContext context, ResultReceiver receiver) {
@@ -192,7 +203,17 @@ final class StatementExecutor {
                 parts,
                 findLocking(portal, context),
                 inputBytes,
-                receiver);
+                trackCommit(portal, receiver));
+    }
+
+    /** Returns a receiver that marks {@code portal} if its result follows a commit. */
+    private static ResultReceiver trackCommit(Portal portal, ResultReceiver receiver) {
+        return (result, commit) -> {
+            if (commit != null) {
+                portal.markCommitted();
+            }
+            receiver.receiveResult(result, commit);
+        };
     }
 
     private @Nullable LockingClauses findLocking(Portal portal, StatementContext context) {
@@ -267,7 +288,8 @@ final class StatementExecutor {
             machine.requireTransactionBlock("DECLARE CURSOR");
         }
         submitQuery(portal, null, context, position, (result, _) -> {
-            cursors.addCursor((Action.Declare) portal.getPlan().getAction(), result.rows());
+            cursors.addCursor(
+                    (Action.Declare) portal.getPlan().getAction(), portal.getSavepointNumber(), result.rows());
             results.sendCompletion(portal, ResultWriter.formatTag(portal, 0));
         });
         // The next message may refer to the cursor.

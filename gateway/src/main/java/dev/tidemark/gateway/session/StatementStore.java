@@ -7,6 +7,7 @@ import dev.tidemark.gateway.transaction.TransactionMachine;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The prepared statements and portals of a session, by name. The empty name is replaced by each Parse or Bind. */
@@ -125,10 +126,21 @@ final class StatementStore {
         }
     }
 
+    /** Closes the portals and cursors that were opened after the savepoint {@code savepointNumber}, whose rows may be undone. */
+    void closeOpenedSince(long savepointNumber) {
+        closePortals(portal ->
+                portal.getState() == Portal.State.SUSPENDED && portal.getSavepointNumber() >= savepointNumber);
+        cursors.closeOpenedSince(savepointNumber);
+    }
+
     /** Closes the portals that an error invalidates. A suspended one may be resumed after ROLLBACK TO SAVEPOINT. */
     void closeUnsuspendedPortals() {
+        closePortals(portal -> portal.getState() != Portal.State.SUSPENDED);
+    }
+
+    private void closePortals(Predicate<Portal> condition) {
         List.copyOf(portals.keySet()).stream()
-                .filter(name -> getPortal(name).getState() != Portal.State.SUSPENDED)
+                .filter(name -> condition.test(getPortal(name)))
                 .forEach(this::closePortal);
     }
 

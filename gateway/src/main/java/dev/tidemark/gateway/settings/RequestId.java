@@ -5,21 +5,30 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One assignment of {@code tidemark.request_id}. It names the write transactions of one pipeline, and the transaction block
- * that the pipeline leaves open. For the session's thread only.
+ * One assignment of {@code tidemark.request_id}. One that is made inside a transaction block names that block and those that
+ * are chained to it. Any other names the write transactions of one pipeline, and the block that the pipeline leaves open. For
+ * the session's thread only.
  */
 final class RequestId {
     private final String text;
     private final boolean local;
-    private int transactionCount;
+    private int committedCount;
+    private boolean coversPipeline;
     private boolean precedesStatement;
     private boolean precedesWrite;
-    private boolean rolledBack;
+    private boolean hasEndedBlock;
+
+    /** The text of the first statement that the current pipeline has bound under this id. */
+    private @Nullable String firstText;
+
+    /** Present while the id is valid only for a driver's repetition of the pipeline that started with this text. */
+    private @Nullable String repeatedText;
 
     /** A {@code local} id ends with its pipeline or block even if that writes nothing, so no pool can pass it on. */
-    RequestId(String text, boolean local) {
+    RequestId(String text, boolean local, boolean isInBlock) {
         if (Utf8.encodedLength(text) > Limits.MAX_REQUEST_ID_BYTES) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
@@ -27,39 +36,74 @@ final class RequestId {
         }
         this.text = TransactionId.Request.parse(text).text();
         this.local = local;
+        this.coversPipeline = !isInBlock;
     }
 
     String getText() {
         return text;
     }
 
-    void beginStatement(boolean isWrite) {
-        precedesStatement = true;
-        precedesWrite |= isWrite;
+    void bindStatement(String statementText) {
+        firstText = firstText == null ? statementText : firstText;
+        if (statementText.equals(repeatedText)) {
+            repeatedText = null;
+        }
     }
 
-    /** A batch can fail before any of its writes is even parsed, and its id must not name the next, unrelated write. */
-    void markRolledBack() {
-        rolledBack = true;
+    /** Returns whether the id still applies. */
+    boolean beginStatement(boolean isWrite) {
+        precedesStatement = true;
+        precedesWrite |= isWrite;
+        return !isWrite || repeatedText == null;
+    }
+
+    void countCommit() {
+        committedCount++;
     }
 
     /** Returns whether the id is local and the pipeline has had nothing for it to name. */
     boolean isLocalAndUnused() {
-        return local && !precedesStatement && transactionCount == 0;
+        return local && !precedesStatement;
+    }
+
+    /** Returns whether the id outlasts the COMMIT of a block that no other is chained to. */
+    boolean commitBlock() {
+        hasEndedBlock = true;
+        return coversPipeline || isPending();
+    }
+
+    /**
+     * Returns whether the id outlasts an unchained ROLLBACK. The next write must not pass for a request that has not committed.
+     * Once one has, the id keeps a resubmission from repeating the rest of its pipeline.
+     */
+    boolean rollBack() {
+        hasEndedBlock = true;
+        return coversPipeline && committedCount > 0;
+    }
+
+    /** Returns whether the id outlasts an error after which a driver may send the pipeline again without telling its caller. */
+    boolean awaitRepetition() {
+        repeatedText = firstText;
+        precedesWrite = false;
+        return repeatedText != null && !local && committedCount == 0;
     }
 
     /** Returns whether the id outlasts the pipeline that is ending. */
-    boolean outlastsPipeline(boolean inTransactionBlock) {
-        return !rolledBack && (inTransactionBlock || (!local && !precedesWrite && transactionCount == 0));
+    boolean endPipeline(TransactionPosition position) {
+        boolean namesOpenBlock = position.isInBlock() && (!hasEndedBlock || position.hasUncommittedWrite());
+        coversPipeline = !position.isInBlock();
+        hasEndedBlock = false;
+        firstText = null;
+        return namesOpenBlock || isPending();
     }
 
-    /** Returns what {@link #allocateId} will return next. */
-    TransactionId.Request peekId() {
-        return TransactionId.Request.createNumbered(text, transactionCount + 1);
+    /** Returns whether this is a session's id that waits for its first write. */
+    private boolean isPending() {
+        return !local && !precedesWrite && committedCount == 0;
     }
 
-    /** Returns {@code text}, then {@code text/2}, {@code text/3} and so on. */
-    TransactionId.Request allocateId() {
-        return TransactionId.Request.createNumbered(text, ++transactionCount);
+    /** Returns the id of the transaction at {@code index} among those that have not committed: {@code text}, {@code text/2} and so on. */
+    TransactionId.Request getId(int index) {
+        return TransactionId.Request.createNumbered(text, committedCount + index + 1);
     }
 }

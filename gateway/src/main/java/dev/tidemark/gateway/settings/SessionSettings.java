@@ -3,11 +3,13 @@ package dev.tidemark.gateway.settings;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one session, as they change with its transactions. For the session's thread only. */
@@ -27,10 +29,12 @@ public final class SessionSettings {
     public static final class Snapshot {
         private final SettingValues session;
         private final SettingValues current;
+        private final @Nullable RequestId requestId;
 
-        private Snapshot(SettingValues session, SettingValues current) {
+        private Snapshot(SettingValues session, SettingValues current, @Nullable RequestId requestId) {
             this.session = session;
             this.current = current;
+            this.requestId = requestId;
         }
     }
 
@@ -47,25 +51,58 @@ public final class SessionSettings {
     }
 
     /** Assigns a setting, or restores its default if {@code value} is null. A {@code local} value ends with the transaction. */
-    public void setValue(String name, @Nullable String value, boolean local) {
+    public void setValue(String name, @Nullable String value, boolean local, TransactionPosition position) {
         String key = name.toLowerCase(Locale.ROOT);
         if (key.equals(Setting.REQUEST_ID.getKey())) {
-            requestId = value == null || value.isEmpty() ? null : new RequestId(value, local);
+            setRequestId(value == null ? "" : value, local, position);
             return;
         }
         Setting.getParser(key);
         String canonical = value == null ? defaults.assigned().get(key) : Setting.parseValue(key, value);
         SettingValues changed = current.withValue(key, canonical);
-        if (!local && !key.equals(Setting.TRANSACTION_READ_ONLY.getKey())) {
+        if (key.equals(Setting.TRANSACTION_READ_ONLY.getKey())) {
+            if (current.readOnly() && !changed.readOnly() && position.hasReadInBlock()) {
+                throw new SqlException(
+                        SqlState.ACTIVE_SQL_TRANSACTION, "transaction read-write mode must be set before any query");
+            }
+            current = changed;
+            return;
+        }
+        if (!local) {
             session = hasLocalValues() ? session.withValue(key, canonical) : changed;
         }
-        current = changed;
+        current = retainAccessMode(changed, position);
     }
 
-    public void resetAll() {
-        requestId = null;
+    public void resetAll(TransactionPosition position) {
+        setRequestId("", false, position);
         session = defaults;
-        current = defaults;
+        current = retainAccessMode(defaults, position);
+    }
+
+    /** Returns {@code changed} with the access mode of the open transaction, which no default affects once it is fixed. */
+    private SettingValues retainAccessMode(SettingValues changed, TransactionPosition position) {
+        String key = Setting.TRANSACTION_READ_ONLY.getKey();
+        boolean isFixed = position.isInBlock() || current.assigned().containsKey(key);
+        return isFixed && changed.readOnly() != current.readOnly()
+                ? changed.withValue(key, current.getValue(Setting.TRANSACTION_READ_ONLY))
+                : changed;
+    }
+
+    private void setRequestId(String text, boolean local, TransactionPosition position) {
+        if (!position.hasUncommittedWrite()) {
+            requestId = text.isEmpty() ? null : new RequestId(text, local, position.isInBlock());
+        } else if (!text.equals(getRequestIdText())) {
+            throw SqlError.of(
+                            SqlState.ACTIVE_SQL_TRANSACTION,
+                            "tidemark.request_id cannot change between the first write of a transaction and its end")
+                    .withHint("Set it before the first write, and end one request with COMMIT or Sync before the next.")
+                    .toException();
+        }
+    }
+
+    private String getRequestIdText() {
+        return requestId == null ? "" : requestId.getText();
     }
 
     /** Returns the value of a setting, or throws 42704. */
@@ -79,8 +116,7 @@ public final class SessionSettings {
 
     /** Returns all current values. Later assignments do not change the result. */
     public Map<String, String> captureValues() {
-        return new CapturedSettings(
-                getValues(), requestId == null ? "" : requestId.getText(), commitTimestamp, readTimestamp);
+        return new CapturedSettings(getValues(), getRequestIdText(), commitTimestamp, readTimestamp);
     }
 
     /** Returns the name and value of every setting. */
@@ -100,36 +136,69 @@ public final class SessionSettings {
     }
 
     public void rollBack() {
-        if (requestId != null) {
-            requestId.markRolledBack();
-        }
         session = committed;
         current = committed;
     }
 
+    /** Ends the request id as an unchained COMMIT of a block, or an unchained ROLLBACK, requires. */
+    public void endChain(boolean isCommitted) {
+        retainRequestIdIf(isCommitted ? RequestId::commitBlock : RequestId::rollBack);
+    }
+
+    /**
+     * Ends the request id of a pipeline that has failed outside a block. That can happen before any of its writes is even
+     * parsed, and the id must not name the next, unrelated write.
+     *
+     * @param mayBeRepeated whether drivers answer the error by sending the pipeline again
+     */
+    public void failPipeline(boolean mayBeRepeated) {
+        retainRequestIdIf(id -> mayBeRepeated && id.awaitRepetition());
+    }
+
+    private void retainRequestIdIf(Predicate<RequestId> transition) {
+        if (requestId != null && !transition.test(requestId)) {
+            requestId = null;
+        }
+    }
+
     public Snapshot takeSnapshot() {
-        return new Snapshot(session, current);
+        return new Snapshot(session, current, requestId);
     }
 
     public void restoreSnapshot(Snapshot snapshot) {
         session = snapshot.session;
         current = snapshot.current;
+        requestId = snapshot.requestId;
     }
 
     /** Returns the client's name for the next write transaction, or null if it gave none. */
-    public TransactionId.@Nullable Request allocateRequestId() {
-        return requestId == null ? null : requestId.allocateId();
+    public TransactionId.@Nullable Request peekRequestId() {
+        return peekRequestId(0);
     }
 
-    /** Returns what {@link #allocateRequestId} would return. */
-    public TransactionId.@Nullable Request peekRequestId() {
-        return requestId == null ? null : requestId.peekId();
+    /** Returns the client's name for the transaction that commits after {@code index} others have, or null if it gave none. */
+    public TransactionId.@Nullable Request peekRequestId(int index) {
+        return requestId == null ? null : requestId.getId(index);
+    }
+
+    /** Records that a transaction has committed at {@code timestamp}, under the next request id if there is one. */
+    public void recordCommit(long timestamp) {
+        if (requestId != null) {
+            requestId.countCommit();
+        }
+        setCommitTimestamp(timestamp);
+        commit();
+    }
+
+    /** Records that the client is about to run the statement with {@code text}. */
+    public void bindStatement(String text) {
+        if (requestId != null) {
+            requestId.bindStatement(text);
+        }
     }
 
     public void beginStatement(boolean isWrite) {
-        if (requestId != null) {
-            requestId.beginStatement(isWrite);
-        }
+        retainRequestIdIf(id -> id.beginStatement(isWrite));
     }
 
     /** Fails a pipeline outside a block that ends by setting a local request id, because the client's next write would lack it. */
@@ -158,10 +227,8 @@ public final class SessionSettings {
     }
 
     /** Expires a used request id, and passes {@code reporter} the name and value of each ParameterStatus that is due. */
-    public void endPipeline(boolean inTransactionBlock, BiConsumer<String, String> reporter) {
-        if (requestId != null && !requestId.outlastsPipeline(inTransactionBlock)) {
-            requestId = null;
-        }
+    public void endPipeline(TransactionPosition position, BiConsumer<String, String> reporter) {
+        retainRequestIdIf(id -> id.endPipeline(position));
         SettingValues values = getValues();
         if (values != reported) {
             for (Setting setting : Setting.REPORTED) {

@@ -24,7 +24,7 @@ public final class DdlCommitter {
         this.resources = resources;
         this.runner = runner;
         this.statementNumber = statementNumber;
-        requestId = resources.settings().allocateRequestId();
+        requestId = resources.settings().peekRequestId();
     }
 
     /** Returns whether the statement needs an outcome even if it changes nothing, because a resubmission might. */

@@ -39,6 +39,10 @@ final class PipelineHistory {
         return statementCount;
     }
 
+    boolean hasCommit() {
+        return !entries.isEmpty();
+    }
+
     /** Records the commit of the open statements up to {@code lastNumber}. */
     void addCommit(int lastNumber, long timestamp) {
         entries.add(new Entry(Math.min(firstOpenNumber, lastNumber), lastNumber, timestamp, timestamp));

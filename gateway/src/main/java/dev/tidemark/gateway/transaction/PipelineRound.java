@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.coordinator.Step;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
@@ -164,14 +165,14 @@ final class PipelineRound {
     }
 
     void sendResult(int index) {
-        statements
-                .get(index)
-                .receiver()
-                .receiveResult(
-                        report.results().get(resultIndexes[index]),
-                        isCommitted(index)
-                                ? new ResultReceiver.Commit(getTimestamp(index), report.statistics())
-                                : null);
+        ResultReceiver receiver = statements.get(index).receiver();
+        StatementResult result = report.results().get(resultIndexes[index]);
+        if (isCommitted(index)) {
+            ResultReceiver.Commit commit = new ResultReceiver.Commit(getTimestamp(index), report.statistics());
+            ResultReceiver.sendCommitted(() -> receiver.receiveResult(result, commit));
+        } else {
+            receiver.receiveResult(result, null);
+        }
     }
 
     /** Closes the results that no receiver took: all but those of the first {@code sentCount} statements. */

@@ -12,15 +12,22 @@ final class Savepoints {
 
     private final List<Savepoint> savepoints = new ArrayList<>();
 
-    record Savepoint(String name, int bufferedCount, SessionSettings.Snapshot settings) {}
+    private long createdCount;
 
-    void add(Savepoint savepoint) {
+    /** {@code number} counts the savepoints of the session from 1. */
+    record Savepoint(String name, long number, int bufferedCount, SessionSettings.Snapshot settings) {}
+
+    long getCreatedCount() {
+        return createdCount;
+    }
+
+    void add(String name, int bufferedCount, SessionSettings.Snapshot settings) {
         if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
         }
-        savepoints.add(savepoint);
+        savepoints.add(new Savepoint(name, ++createdCount, bufferedCount, settings));
     }
 
     /** Removes the savepoints that follow {@code name}, and returns that one. */

@@ -11,6 +11,7 @@ import dev.tidemark.sql.syntax.StatementKind;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates, commits and answers the queued statements of a session, when its {@link TransactionMachine} says so. */
@@ -126,7 +127,7 @@ final class StatementRunner {
                     queue.getPrefix(count),
                     split,
                     abort,
-                    abort ? this::allocateSessionTransactionId : this::allocateTransactionId);
+                    abort ? this::allocateSessionTransactionId : createIdSupplier());
             commitEnded = !round.hasFailedStatement();
             answerRound(round, count, ending);
         } finally {
@@ -195,14 +196,17 @@ final class StatementRunner {
 
     void recordCommit(int lastNumber, long timestamp) {
         history.addCommit(lastNumber, timestamp);
-        resources.settings().setCommitTimestamp(timestamp);
-        resources.settings().commit();
+        resources.settings().recordCommit(timestamp);
         resources.metrics().recordTransaction();
     }
 
-    TransactionId allocateTransactionId() {
-        TransactionId requestId = resources.settings().allocateRequestId();
-        return requestId == null ? allocateSessionTransactionId() : requestId;
+    /** Names the transactions of one round. Only a commit uses up a request id, because a look-up stops at the first gap. */
+    private Supplier<TransactionId> createIdSupplier() {
+        int[] count = {0};
+        return () -> {
+            TransactionId requestId = resources.settings().peekRequestId(count[0]++);
+            return requestId == null ? allocateSessionTransactionId() : requestId;
+        };
     }
 
     TransactionId allocateSessionTransactionId() {

@@ -7,7 +7,9 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.settings.SessionSettings;
+import dev.tidemark.gateway.settings.TransactionPosition;
 import dev.tidemark.gateway.transaction.StatementRunner.Ending;
+import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.gateway.wire.MessageWriter.Severity;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
@@ -54,6 +56,8 @@ public final class TransactionMachine {
     /** Whether the open transaction has entered atomic mode. It stays in it, whatever it sets later. */
     private boolean atomic;
 
+    private boolean hasReadInBlock;
+
     private enum State {
         SPLIT('I'),
         ATOMIC('I'),
@@ -87,7 +91,18 @@ public final class TransactionMachine {
         return state == State.FAILED;
     }
 
+    public TransactionPosition getPosition() {
+        return new TransactionPosition(
+                isInTransactionBlock(), hasReadInBlock, queue.hasWrites() || runner.getBufferedCount() > 0);
+    }
+
+    /** Returns whether a transaction of the current pipeline has committed. */
+    public boolean hasCommittedInPipeline() {
+        return history.hasCommit();
+    }
+
     public void beginStatement(StatementKind kind) {
+        hasReadInBlock |= kind != StatementKind.SESSION && isInTransactionBlock();
         atomic |= kind != StatementKind.SESSION && settings.getValues().atomicMode();
         if (state == State.SPLIT && atomic) {
             state = State.ATOMIC;
@@ -252,10 +267,14 @@ public final class TransactionMachine {
         state = State.EXPLICIT;
     }
 
-    /** COMMIT, which also ends an implicit transaction. Returns false if the transaction had failed and is rolled back. */
-    public boolean commit() {
+    /**
+     * COMMIT, which also ends an implicit transaction. Returns false if the transaction had failed and is rolled back.
+     *
+     * @param chain whether a block follows that continues the request
+     */
+    public boolean commit(boolean chain) {
         if (state == State.FAILED) {
-            rollBackTransaction();
+            rollBack(chain);
             return false;
         }
         if (!savepoints.isEmpty()) {
@@ -275,21 +294,32 @@ public final class TransactionMachine {
             savepoints.clear();
             throw e;
         }
+        if (!implicit && !chain) {
+            settings.endChain(true);
+        }
         warnIfImplicit(implicit);
         return true;
     }
 
-    /** ROLLBACK, which also ends an implicit transaction. */
-    public void rollBack() {
+    /** ROLLBACK, which also ends an implicit transaction. {@code chain} is whether a block follows that continues the request. */
+    public void rollBack(boolean chain) {
         boolean implicit = !isInTransactionBlock();
         answerQueueBeforeRollback();
         rollBackTransaction();
+        if (!chain) {
+            settings.endChain(false);
+        }
         warnIfImplicit(implicit);
     }
 
     public void createSavepoint(String name) {
         requireTransactionBlock("SAVEPOINT");
-        savepoints.add(new Savepoints.Savepoint(name, runner.getBufferedCount(), settings.takeSnapshot()));
+        savepoints.add(name, runner.getBufferedCount(), settings.takeSnapshot());
+    }
+
+    /** Returns the number of the session's latest savepoint, or 0. The numbers only increase. */
+    public long getLastSavepointNumber() {
+        return savepoints.getCreatedCount();
     }
 
     public void releaseSavepoint(String name) {
@@ -297,12 +327,14 @@ public final class TransactionMachine {
         savepoints.release(name);
     }
 
-    public void rollBackToSavepoint(String name) {
+    /** Returns the number of the savepoint. */
+    public long rollBackToSavepoint(String name) {
         requireTransactionBlock("ROLLBACK TO SAVEPOINT");
         Savepoints.Savepoint savepoint = savepoints.truncateAfter(name);
         runner.rollBackTo(savepoint.bufferedCount());
         settings.restoreSnapshot(savepoint.settings());
         state = State.EXPLICIT;
+        return savepoint.number();
     }
 
     public void requireTransactionBlock(String command) {
@@ -328,6 +360,7 @@ public final class TransactionMachine {
         SqlError annotated = history.annotateError(firstError);
         if (!isInTransactionBlock()) {
             rollBackTransaction();
+            settings.failPipeline(annotated.equals(MessageWriter.RESULT_TYPE_CHANGED));
         } else {
             state = State.FAILED;
             if (savepoints.isEmpty()) {
@@ -361,7 +394,6 @@ public final class TransactionMachine {
     }
 
     private void rollBackTransaction() {
-
         settings.rollBack();
         resetTransaction();
     }
@@ -370,6 +402,7 @@ public final class TransactionMachine {
         runner.closeTransaction();
         savepoints.clear();
         history.endTransaction(history.getStatementCount());
+        hasReadInBlock = false;
         atomic = false;
         state = State.SPLIT;
     }

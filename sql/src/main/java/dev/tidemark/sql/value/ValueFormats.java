@@ -136,8 +136,19 @@ public final class ValueFormats {
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> String.valueOf(((Row) value).get(1));
             case INT2VECTOR ->
                 Arrays.stream(((Row) value).getValues()).map(String::valueOf).collect(Collectors.joining(" "));
-            case RECORD -> throw SqlException.createUnsupported("output of type record");
+            case RECORD -> throw createRecordOutputError();
         };
+    }
+
+    /** Throws the error that formatting a value of {@code type} would. */
+    public static void checkOutputSupported(SqlType type) {
+        if (type.kind() == TypeKind.RECORD) {
+            throw createRecordOutputError();
+        }
+    }
+
+    private static SqlException createRecordOutputError() {
+        return SqlException.createUnsupported("output of type record");
     }
 
     public static Object parseBinary(byte[] bytes, int offset, int length, SqlType type) {

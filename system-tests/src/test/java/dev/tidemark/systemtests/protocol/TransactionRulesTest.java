@@ -268,8 +268,8 @@ class TransactionRulesTest extends ProtocolFixture {
         client.runQuery("BEGIN; SET tidemark.request_id = 'differs'");
         client.runQuery(formatInsert(1));
         client.runQuery(formatInsert(2));
-        client.runQuery("SET tidemark.request_id = 'renamed'");
-        assertThat(client.runQuery("COMMIT")).isEqualTo("E(25001) Z(I)");
+        assertThat(client.runQuery("SET tidemark.request_id = 'renamed'")).isEqualTo("E(25001) Z(E)");
+        assertThat(client.runQuery("COMMIT")).isEqualTo("C(ROLLBACK) Z(I)");
         assertThat(readTable()).isEqualTo("0=0 1=0 2=0");
     }
 
