@@ -60,6 +60,9 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     /** The topology that is stored and in effect. Only the maintenance thread changes it. */
     private volatile Topology topology = Topology.UNINITIALIZED;
 
+    /** The version of the last topology whose removals the supervisors have been told of. */
+    private volatile long reconciledVersion;
+
     private Worker(WorkerOptions options, Transport transport, LogFeed feed, MeterRegistry meters) throws IOException {
         Path directory = Files.createDirectories(options.directory().toAbsolutePath());
         nodeId = options.nodeId();
@@ -104,8 +107,9 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     }
 
     public List<PartitionStatus> getPartitionStatuses() {
+        long topologyVersion = reconciledVersion;
         return supervisors.values().stream()
-                .map(ReplicaSupervisor::getStatus)
+                .map(supervisor -> supervisor.getStatus(topologyVersion))
                 .sorted(Comparator.comparingInt(PartitionStatus::partition))
                 .toList();
     }
@@ -174,6 +178,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 supervisor.requestStop(ReplicaSupervisor.StopMode.DELETE_DATA);
             }
         }
+        reconciledVersion = topology.version();
     }
 
     private boolean isAssigned(int partition) {

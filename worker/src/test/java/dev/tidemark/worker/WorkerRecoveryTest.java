@@ -4,6 +4,7 @@ import static dev.tidemark.core.Conditions.waitUntil;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
@@ -173,6 +174,24 @@ class WorkerRecoveryTest {
         assertThat(directory.resolve("2/partition-0")).doesNotExist();
         assertThat(sendRead(2, KeyCondition.ALL, getStartCursors(), 1).join())
                 .isInstanceOf(WorkerProtocol.Unavailable.class);
+    }
+
+    @Test
+    void replicaThatIsAssignedAgainReportsOnlyTheCheckpointThatItKeeps() {
+        for (int round = 0; round < 3; round++) {
+            assignPartitions(1);
+            waitUntil(() -> workers.get(2).getPartitionStatuses().stream().noneMatch(PartitionStatus::isServing));
+            assignPartitions(1, 2);
+            long assignedTimestamp = log.getLastTimestamp();
+            workers.get(2).updateTopology(topology);
+
+            waitUntil(() -> workers.get(2).getPartitionStatuses().stream()
+                            .filter(status -> status.topologyVersion() == topology.version()
+                                    && status.durableTimestamp() == assignedTimestamp)
+                            .count()
+                    == PARTITION_COUNT);
+            assertThat(directory.resolve("2/partition-0/manifest")).exists();
+        }
     }
 
     @Test

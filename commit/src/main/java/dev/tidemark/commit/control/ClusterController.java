@@ -48,6 +48,7 @@ public final class ClusterController {
     private final ControlledLog log;
     private final SequencerClock clock;
     private final Retention retention;
+    private final AssignmentVersions assignments = new AssignmentVersions();
     private final Map<Integer, Receipt> receipts = new HashMap<>();
 
     /** When each gateway process was last heard of, or first seen as the owner of a stage. */
@@ -61,6 +62,9 @@ public final class ClusterController {
     private long lastTickMillis;
     private long lastRetentionMillis;
     private long truncationTimestamp;
+    /** Log replicas keep the highest limit that they were ever given, while {@link #truncationTimestamp} can decrease. */
+    private long maxTruncationTimestamp;
+
     private boolean available;
     private CompletableFuture<?> topologyChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> replicaChange = CompletableFuture.completedFuture(null);
@@ -94,21 +98,26 @@ public final class ClusterController {
     Heartbeat.Response acceptHeartbeat(Heartbeat heartbeat) {
         Topology topology = getStateAsLeader().topology();
         MembershipPolicy.checkConfiguration(topology, heartbeat.node());
-        receipts.put(heartbeat.node().id(), new Receipt(heartbeat, readMillis()));
+        long lastTimestamp = log.getState().lastTimestamp();
+        List<PartitionStatus> statuses = heartbeat.partitions().stream()
+                .map(status -> status.adjustForLag(lastTimestamp))
+                .toList();
+        receipts.put(heartbeat.node().id(), new Receipt(heartbeat.withPartitions(statuses), readMillis()));
         if (heartbeat.gateway() != null) {
             gatewayMillisByInstance.put(heartbeat.gateway().instanceId(), readMillis());
         }
         return new Heartbeat.Response(
                 log.getLogId(),
-                log.getState().lastTimestamp(),
+                lastTimestamp,
                 topology.version() > heartbeat.topologyVersion() ? topology : null,
                 truncationTimestamp,
-                available);
+                available,
+                log.getReplicas().contains(heartbeat.node().address()));
     }
 
     ClusterReport createReport() {
         Topology topology = getStateAsLeader().topology();
-        NodeHealth health = assessHealth();
+        NodeHealth health = assessHealth(topology);
         return new ClusterReport(
                 topology,
                 log.getReplicas(),
@@ -120,7 +129,7 @@ public final class ClusterController {
     CompletableFuture<?> assignRoles(ControlProtocol.AssignRoles request) {
         boolean busy = !topologyChange.isDone();
         Topology topology = getStateAsLeader().topology();
-        NodeHealth health = assessHealth();
+        NodeHealth health = assessHealth(topology);
         if (busy || health.leadingMillis() < NodeReport.LIVENESS_TIMEOUT_MILLIS) {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the controller is not ready; retry");
         }
@@ -148,10 +157,11 @@ public final class ClusterController {
         if (!leading) {
             return;
         }
-        NodeHealth health = assessHealth();
+        NodeHealth health = assessHealth(state.topology());
         List<NodeAddress> logReplicas = log.getReplicas();
         available = health.isAvailable(state.topology());
         truncationTimestamp = Truncation.computeTimestamp(state.topology(), health, logReplicas.size());
+        maxTruncationTimestamp = Math.max(maxTruncationTimestamp, truncationTimestamp);
         if (mayChangeTopology) {
             advanceTopology(state.topology(), health);
         }
@@ -182,6 +192,9 @@ public final class ClusterController {
         if (leading != wasLeading || nowMillis - lastTickMillis > MAX_TICK_GAP_MILLIS) {
             leadingSinceMillis = nowMillis;
             lastRetentionMillis = nowMillis;
+            // An earlier leader may have allowed truncation up to any timestamp.
+            maxTruncationTimestamp =
+                    Math.max(maxTruncationTimestamp, log.getState().lastTimestamp());
             receipts.clear();
             gatewayMillisByInstance.clear();
         }
@@ -255,12 +268,15 @@ public final class ClusterController {
                         : next);
     }
 
-    private NodeHealth assessHealth() {
+    private NodeHealth assessHealth(Topology topology) {
+        assignments.recordTopology(topology);
         long nowMillis = readMillis();
         Map<Integer, NodeReport> reports = new TreeMap<>();
-        receipts.forEach((nodeId, receipt) ->
-                reports.put(nodeId, new NodeReport(receipt.heartbeat(), nowMillis - receipt.millis())));
-        return new NodeHealth(reports, nowMillis - leadingSinceMillis, options.workerDownTimeout());
+        receipts.forEach((nodeId, receipt) -> reports.put(
+                nodeId,
+                new NodeReport(assignments.removeStaleStatuses(receipt.heartbeat()), nowMillis - receipt.millis())));
+        return new NodeHealth(
+                reports, nowMillis - leadingSinceMillis, options.workerDownTimeout(), maxTruncationTimestamp);
     }
 
     private ClusterState getStateAsLeader() {

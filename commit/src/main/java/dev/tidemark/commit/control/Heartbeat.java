@@ -24,6 +24,10 @@ public record Heartbeat(
                 .findFirst();
     }
 
+    Heartbeat withPartitions(List<PartitionStatus> newPartitions) {
+        return new Heartbeat(node, topologyVersion, newPartitions, gateway);
+    }
+
     /**
      * The controller's answer.
      *
@@ -31,11 +35,13 @@ public record Heartbeat(
      * @param topology null if the node's version is current
      * @param truncationTimestamp the last timestamp that log replicas may discard
      * @param available whether every partition has a serving replica
+     * @param isLogReplica whether the node is a member of the Raft group
      */
     public record Response(
             String logId,
             long lastTimestamp,
             @Nullable Topology topology,
             long truncationTimestamp,
-            boolean available) {}
+            boolean available,
+            boolean isLogReplica) {}
 }

@@ -69,8 +69,8 @@ final class MembershipPolicy {
     }
 
     /**
-     * Returns the next Raft membership. Live nodes with the log role are added before drained ones are removed, and a
-     * founding replica that has never sent a heartbeat stays.
+     * Returns the next Raft membership. Live nodes with the log role are added before drained ones are removed, a
+     * drained one stays while too few others are members, and so does a founding replica that has never sent a heartbeat.
      */
     static List<NodeAddress> computeLogReplicas(Topology topology, NodeHealth health, List<NodeAddress> current) {
         List<Node> logNodes = topology.listNodes(Role.LOG);
@@ -79,7 +79,10 @@ final class MembershipPolicy {
                 .filter(node -> health.isLive(node.id()) && !current.contains(node.address()))
                 .forEach(node -> next.add(node.address()));
         if (next.size() == current.size()) {
-            next.removeIf(address -> hasAddress(topology.nodes().values(), address) && !hasAddress(logNodes, address));
+            current.stream()
+                    .filter(address -> hasAddress(topology.nodes().values(), address) && !hasAddress(logNodes, address))
+                    .limit(Math.max(0, current.size() - MIN_LOG_REPLICA_COUNT))
+                    .forEach(next::remove);
         }
         return next;
     }

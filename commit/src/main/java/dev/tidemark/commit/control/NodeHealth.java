@@ -12,8 +12,10 @@ import java.util.stream.IntStream;
  *
  * @param reports the last heartbeat of each node that has sent one to this leader
  * @param leadingMillis how long this leader has been receiving heartbeats, which is the silence of the other nodes
+ * @param maxTruncationTimestamp no log replica has been allowed to discard a later timestamp
  */
-record NodeHealth(Map<Integer, NodeReport> reports, long leadingMillis, Duration downTimeout) {
+record NodeHealth(
+        Map<Integer, NodeReport> reports, long leadingMillis, Duration downTimeout, long maxTruncationTimestamp) {
     boolean isLive(int nodeId) {
         NodeReport report = reports.get(nodeId);
         return report != null && report.isLive();
@@ -30,6 +32,11 @@ record NodeHealth(Map<Integer, NodeReport> reports, long leadingMillis, Duration
                 && findStatus(nodeId, partition)
                         .filter(PartitionStatus::isServing)
                         .isPresent();
+    }
+
+    /** Returns whether the replica has a checkpoint that the log continues, so that it would survive a restart of all nodes. */
+    boolean isDurable(int nodeId, int partition) {
+        return getDurableTimestamp(nodeId, partition) >= Math.max(1, maxTruncationTimestamp);
     }
 
     long getDurableTimestamp(int nodeId, int partition) {

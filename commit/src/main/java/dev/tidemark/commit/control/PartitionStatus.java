@@ -1,13 +1,20 @@
 package dev.tidemark.commit.control;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * The progress of one partition replica.
  *
  * @param appliedTimestamp the last timestamp that the replica has applied
  * @param durableTimestamp the timestamp after which the replica needs the log if it restarts now; 0 until it has a
  *     complete checkpoint
+ * @param topologyVersion the version of the topology that the worker had acted on, so that only a later one deletes the replica
  */
-public record PartitionStatus(int partition, State state, long appliedTimestamp, long durableTimestamp) {
+public record PartitionStatus(
+        int partition, State state, long appliedTimestamp, long durableTimestamp, long topologyVersion) {
+    /** A replica that is further behind refuses reads. */
+    public static final long MAX_LAG_MICROS = TimeUnit.SECONDS.toMicros(5);
+
     /** The phases of a replica, in order. */
     public enum State {
         /** Copying a checkpoint from another replica. */
@@ -19,5 +26,12 @@ public record PartitionStatus(int partition, State state, long appliedTimestamp,
 
     public boolean isServing() {
         return state == State.SERVING;
+    }
+
+    /** Returns this status with the state that it has beside a log that ends at {@code lastTimestamp}. A worker cannot tell its own lag. */
+    public PartitionStatus adjustForLag(long lastTimestamp) {
+        return isServing() && lastTimestamp - appliedTimestamp > MAX_LAG_MICROS
+                ? new PartitionStatus(partition, State.CATCHING_UP, appliedTimestamp, durableTimestamp, topologyVersion)
+                : this;
     }
 }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * Computes one step from the current placement of partitions toward full replication and equal load. A partition moves
- * by gaining a replica first, and loses one only while the replication factor is met by others that serve.
+ * by gaining a replica first, and loses one only while the replication factor is met by others that serve and are durable.
  */
 final class Placement {
     private static final int MIN_DEFAULT_PARTITION_COUNT = 12;
@@ -77,20 +77,21 @@ final class Placement {
 
     private void removeSurplusReplica(int partition) {
         List<Integer> hosts = replicas.get(partition);
-        List<Integer> servingHosts =
-                hosts.stream().filter(nodeId -> isUsable(nodeId, partition)).toList();
-        if (hosts.size() <= replicationFactor || servingHosts.size() < replicationFactor) {
+        List<Integer> durableHosts = hosts.stream()
+                .filter(nodeId -> isUsable(nodeId, partition) && health.isDurable(nodeId, partition))
+                .toList();
+        if (hosts.size() <= replicationFactor || durableHosts.size() < replicationFactor) {
             return;
         }
         hosts.retainAll(eligibleWorkers);
         Set<Integer> destination =
                 findGroups().flatMap(groups -> groups.findDestination(hosts)).orElse(null);
         if (destination != null) {
-            if (servingHosts.containsAll(destination)) {
+            if (durableHosts.containsAll(destination)) {
                 hosts.retainAll(destination);
             }
-        } else if (servingHosts.size() > replicationFactor) {
-            hosts.remove(Collections.max(servingHosts, Comparator.comparingLong(this::countReplicas)));
+        } else if (durableHosts.size() > replicationFactor) {
+            hosts.remove(Collections.max(durableHosts, Comparator.comparingLong(this::countReplicas)));
         }
     }
 
@@ -128,9 +129,10 @@ final class Placement {
     }
 
     private boolean isSettled() {
-        return IntStream.range(0, replicas.size())
-                .allMatch(
-                        partition -> replicas.get(partition).stream().allMatch(nodeId -> isUsable(nodeId, partition)));
+        return IntStream.range(0, replicas.size()).allMatch(partition -> {
+            List<Integer> hosts = replicas.get(partition);
+            return hosts.size() <= replicationFactor && hosts.stream().allMatch(nodeId -> isUsable(nodeId, partition));
+        });
     }
 
     private boolean isUsable(int nodeId, int partition) {

@@ -10,10 +10,12 @@ import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.transport.NodeAddress;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,9 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     private ClusterState state = ClusterState.INITIAL;
     private List<NodeAddress> logReplicas = new ArrayList<>();
     private long nowMillis;
+    private long maxTruncationTimestamp;
+    /** Every topology, at the index of its version. */
+    private final List<Topology> topologies = new ArrayList<>(List.of(Topology.UNINITIALIZED));
 
     /** Creates {@code nodeCount} workers and gateways, of which the first {@code logCount} replicate the log. */
     SimulatedController(int nodeCount, int logCount) {
@@ -110,6 +115,9 @@ final class SimulatedController implements ControlledLog, SequencerClock {
             checkTransition(state.topology(), next);
         }
         state = hasMajority ? state.apply(record) : state;
+        if (state.topology().version() == topologies.size()) {
+            topologies.add(state.topology());
+        }
         return CompletableFuture.completedFuture(null);
     }
 
@@ -132,8 +140,8 @@ final class SimulatedController implements ControlledLog, SequencerClock {
             List<Integer> hosts = next.replicas().get(partition);
             assertThat(hosts).doesNotHaveDuplicates();
             if (!hosts.containsAll(current.replicas().get(partition))) {
-                assertThat(hosts.stream().filter(id -> nodes.get(id).hasCopied(checkedPartition)))
-                        .as("complete replicas of partition %d after a removal", partition)
+                assertThat(hosts.stream().filter(id -> nodes.get(id).survivesRestart(checkedPartition)))
+                        .as("durable replicas of partition %d after a removal", partition)
                         .hasSizeGreaterThanOrEqualTo(3);
             }
         }
@@ -147,34 +155,69 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         boolean hasGateway = true;
         long oldestReadTimestamp = Long.MAX_VALUE;
         long durableTimestamp;
+        /** The steps for which a new replica serves with only a checkpoint of the log's first entry. */
+        int checkpointDelaySteps;
+        /** The steps that each heartbeat takes to arrive. */
+        int heartbeatDelaySteps;
+        /** Whether the worker acts on new topologies. It then does so on each that it has missed. */
+        boolean adoptingTopologies = true;
+
+        long lagMicros;
+        private int topologyVersion;
         private final Map<Integer, Integer> stepsByPartition = new TreeMap<>();
+        private final Queue<Heartbeat> heartbeatsInFlight = new ArrayDeque<>();
 
         FakeNode(Topology.Node identity) {
             this.identity = identity;
         }
 
-        boolean hasCopied(int partition) {
+        private boolean hasCopied(int partition) {
             return stepsByPartition.getOrDefault(partition, 0) > COPY_STEP_COUNT;
         }
 
+        private long getCheckpointTimestamp(int partition) {
+            return stepsByPartition.getOrDefault(partition, 0) > COPY_STEP_COUNT + checkpointDelaySteps
+                    ? durableTimestamp
+                    : 1;
+        }
+
+        /** Returns whether the log continues a checkpoint that no topology makes this node delete. */
+        private boolean survivesRestart(int partition) {
+            return hasCopied(partition)
+                    && getCheckpointTimestamp(partition) >= maxTruncationTimestamp
+                    && topologies.stream()
+                            .skip(topologyVersion)
+                            .allMatch(topology ->
+                                    topology.listPartitions(identity.id()).contains(partition));
+        }
+
         private void sendHeartbeat() {
-            List<Integer> partitions = state.topology().listPartitions(identity.id());
-            stepsByPartition.keySet().retainAll(partitions);
+            while (adoptingTopologies && topologyVersion < topologies.size() - 1) {
+                stepsByPartition
+                        .keySet()
+                        .retainAll(topologies.get(++topologyVersion).listPartitions(identity.id()));
+            }
+            List<Integer> partitions = topologies.get(topologyVersion).listPartitions(identity.id());
             partitions.forEach(partition -> stepsByPartition.merge(partition, 1, Integer::sum));
-            durableTimestamp = checkpointing ? state.lastTimestamp() : durableTimestamp;
+            long appliedTimestamp = state.lastTimestamp() - lagMicros;
+            durableTimestamp = checkpointing ? Math.max(durableTimestamp, appliedTimestamp) : durableTimestamp;
             List<PartitionStatus> statuses = partitions.stream()
                     .map(partition -> serving && hasCopied(partition)
                             ? new PartitionStatus(
-                                    partition, PartitionStatus.State.SERVING, state.lastTimestamp(), durableTimestamp)
-                            : new PartitionStatus(partition, PartitionStatus.State.COPYING, 0, 0))
+                                    partition,
+                                    PartitionStatus.State.SERVING,
+                                    appliedTimestamp,
+                                    getCheckpointTimestamp(partition),
+                                    topologyVersion)
+                            : new PartitionStatus(partition, PartitionStatus.State.COPYING, 0, 0, topologyVersion))
                     .toList();
-            truncationTimestamp = controller
-                    .acceptHeartbeat(new Heartbeat(
-                            identity,
-                            0,
-                            statuses,
-                            hasGateway ? new GatewayStatus(identity.id(), oldestReadTimestamp) : null))
-                    .truncationTimestamp();
+            heartbeatsInFlight.add(new Heartbeat(
+                    identity, 0, statuses, hasGateway ? new GatewayStatus(identity.id(), oldestReadTimestamp) : null));
+            while (heartbeatsInFlight.size() > heartbeatDelaySteps) {
+                truncationTimestamp =
+                        controller.acceptHeartbeat(heartbeatsInFlight.remove()).truncationTimestamp();
+                maxTruncationTimestamp = Math.max(maxTruncationTimestamp, truncationTimestamp);
+            }
         }
     }
 }

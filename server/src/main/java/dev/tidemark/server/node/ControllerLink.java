@@ -31,6 +31,8 @@ final class ControllerLink {
     private volatile Topology topology = Topology.UNINITIALIZED;
     private volatile List<NodeAddress> logReplicas;
     private volatile boolean available;
+    private volatile boolean isLogReplica;
+    private volatile long lastTimestamp;
     private volatile long lastResponseNanos = System.nanoTime() - CONTACT_TIMEOUT_NANOS;
     private volatile String lastFailure = "no log leader has answered yet";
 
@@ -52,6 +54,14 @@ final class ControllerLink {
         return logReplicas;
     }
 
+    boolean isLogReplica() {
+        return isLogReplica;
+    }
+
+    long getLastTimestamp() {
+        return lastTimestamp;
+    }
+
     /** Returns why the cluster cannot serve SQL through this node, or null if it can. */
     @Nullable
     String findOutageReason() {
@@ -71,6 +81,8 @@ final class ControllerLink {
         try {
             Heartbeat.Response response = leader.call(ControlProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT_MILLIS)
                     .join();
+            isLogReplica = response.isLogReplica();
+            lastTimestamp = response.lastTimestamp();
             if (response.topology() != null) {
                 adoptTopology(response.topology());
             }

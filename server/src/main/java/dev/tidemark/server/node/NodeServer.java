@@ -208,13 +208,16 @@ final class NodeServer implements AutoCloseable {
         }
         List<Integer> partitions = topology.listPartitions(config.id());
         if (assigned.roles().isEmpty()) {
-            return createStatus(partitions.isEmpty() ? State.REMOVED : State.DRAINING, "");
+            return createStatus(
+                    partitions.isEmpty() && !controller.isLogReplica() ? State.REMOVED : State.DRAINING, "");
         }
         if (logReason != null) {
             return createStatus(State.CATCHING_UP, logReason);
         }
         long servingCount = listPartitionStatuses().stream()
-                .filter(status -> status.isServing() && partitions.contains(status.partition()))
+                .filter(status ->
+                        status.adjustForLag(controller.getLastTimestamp()).isServing()
+                                && partitions.contains(status.partition()))
                 .count();
         return servingCount < partitions.size()
                 ? createStatus(

@@ -77,6 +77,10 @@ final class Checkpointer {
         committedStageCount++;
     }
 
+    void expireInterval() {
+        intervalNanos = 0;
+    }
+
     /** Starts a checkpoint if one is due. It blocks only if the memtables fill faster than the disk accepts them. */
     void startIfDue(long timestamp, Horizon horizon) {
         boolean isOverLimit = isOverMemoryLimit();

@@ -183,6 +183,11 @@ public final class PartitionReplica implements AutoCloseable {
         }
     }
 
+    /** Makes the next checkpoint due. Apply thread only. */
+    public void requestCheckpoint() {
+        checkpointer.expireInterval();
+    }
+
     /** Writes a checkpoint and waits until it is durable. Apply thread only, between entries. */
     public void writeCheckpoint() {
         checkpointer.writeNow(appliedTimestamp, horizon);

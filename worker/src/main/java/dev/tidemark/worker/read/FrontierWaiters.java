@@ -1,5 +1,6 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.commit.control.PartitionStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class FrontierWaiters {
     private static final int MAX_WAITER_COUNT = 65_536;
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** A worker that is further behind than this refuses at once, so that the caller tries another replica. */
-    private static final long MAX_LAG_MICROS = TimeUnit.SECONDS.toMicros(5);
 
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::timestamp));
     private volatile long frontier;
@@ -47,7 +46,7 @@ public final class FrontierWaiters {
     void runWhenApplied(long timestamp, Runnable action, Consumer<String> refusal) {
         if (frontier >= timestamp) {
             action.run();
-        } else if (timestamp - frontier <= MAX_LAG_MICROS
+        } else if (timestamp - frontier <= PartitionStatus.MAX_LAG_MICROS
                 && tryAdd(new Waiter(timestamp, System.nanoTime() + TIMEOUT_NANOS, action, refusal))) {
             // The frontier may have advanced before the apply thread could see the new waiter.
             releaseWaiters();

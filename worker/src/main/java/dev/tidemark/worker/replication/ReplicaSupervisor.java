@@ -75,14 +75,19 @@ public final class ReplicaSupervisor {
         return current.state() == PartitionStatus.State.SERVING ? current.replica() : null;
     }
 
-    public PartitionStatus getStatus() {
+    /** A replica that is about to be deleted reports no data. */
+    public PartitionStatus getStatus(long topologyVersion) {
+        if (stopRequest.getNow(StopMode.KEEP_DATA) == StopMode.DELETE_DATA) {
+            return new PartitionStatus(partition, PartitionStatus.State.COPYING, 0, 0, topologyVersion);
+        }
         Phase current = phase;
         PartitionReplica replica = current.replica();
         if (replica == null) {
-            return new PartitionStatus(partition, current.state(), current.copiedTimestamp(), 0);
+            return new PartitionStatus(partition, current.state(), current.copiedTimestamp(), 0, topologyVersion);
         }
         long durableTimestamp = replica.getDurableManifest().timestamp();
-        return new PartitionStatus(partition, current.state(), replica.getAppliedTimestamp(), durableTimestamp);
+        return new PartitionStatus(
+                partition, current.state(), replica.getAppliedTimestamp(), durableTimestamp, topologyVersion);
     }
 
     /** Asks the thread to stop, and returns at once. */
@@ -144,6 +149,8 @@ public final class ReplicaSupervisor {
 
     private void serveReads(PartitionReplica replica) throws IOException {
         CompletableFuture<Boolean> truncated = new CompletableFuture<>();
+        // The replica that this one replaces stays until a recent checkpoint exists here.
+        replica.requestCheckpoint();
         context.follower().addReplica(replica, () -> truncated.complete(true));
         phase = new Phase(PartitionStatus.State.SERVING, replica, 0);
         LOGGER.info("partition {} is serving from timestamp {}", partition, replica.getAppliedTimestamp());
