@@ -25,6 +25,7 @@ public record LeaderRead<Q, R>(Endpoint<Q, R> confirmed, Endpoint<Q, Unconfirmed
                         endpoint.name() + ".unconfirmed",
                         endpoint.lane(),
                         endpoint.isCompressed(),
+                        endpoint.crossesLogs(),
                         endpoint.requestCodec(),
                         new UnconfirmedCodec<>(endpoint.responseCodec(), Codec.of(Leadership.class))));
     }

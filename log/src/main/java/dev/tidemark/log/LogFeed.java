@@ -16,6 +16,9 @@ public interface LogFeed {
         /** Waits up to {@code timeoutMillis} for the next entries. */
         Batch poll(long timeoutMillis) throws InterruptedException;
 
+        /** Returns whether the log is known to continue the timestamp at which this cursor was opened. */
+        boolean isStartVerified();
+
         @Override
         void close();
     }

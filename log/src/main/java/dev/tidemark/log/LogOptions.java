@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param initialReplicas the members of a new cluster, and afterwards the addresses at which a restarted replica looks
  *     for its peers. A replica that is not a member waits until {@link ReplicatedLog#changeReplicas} adds it.
- * @param seeds further addresses at which it looks, for when the initial replicas have been replaced
+ * @param seeds further addresses at which it looks, for replicas that were added later. No log is founded while one is silent
  * @param knownClusterId the id of the log that this node last followed; it replaces the one in a lost {@code replica.state}
  * @param segmentBytes the size of one preallocated file
  * @param snapshotIntervalSeconds the minimum time between snapshots, which are the points of truncation

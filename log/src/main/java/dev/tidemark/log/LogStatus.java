@@ -29,8 +29,9 @@ public record LogStatus(
         long sizeBytes,
         List<NodeAddress> waitingFor,
         @Nullable String waitReason) {
-    public static final Endpoint<Empty, LogStatus> ENDPOINT =
-            Endpoint.of("log.getStatus", Lane.CONTROL, Empty.class, LogStatus.class);
+    public static final Endpoint<Empty, LogStatus> ENDPOINT = Endpoint.of(
+                    "log.getStatus", Lane.CONTROL, Empty.class, LogStatus.class)
+            .withCrossLogAccess();
 
     /** What a replica does. */
     public enum Role {

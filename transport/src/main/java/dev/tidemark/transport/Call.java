@@ -15,10 +15,12 @@ final class Call<Q, R> extends CompletableFuture<R> implements TimerTask {
     private final Endpoint<Q, R> endpoint;
     private final Q request;
     private final long timeoutMillis;
+    private final int logTag;
     private volatile @Nullable Timeout timeout;
     private long writeNanos;
 
-    Call(NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+    Call(NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis, int logTag) {
+        this.logTag = logTag;
         this.target = target;
         this.endpoint = endpoint;
         this.request = request;
@@ -61,6 +63,7 @@ final class Call<Q, R> extends CompletableFuture<R> implements TimerTask {
 
     void writeRequest(ByteWriter writer) {
         writer.writeFixedInt(HandlerRegistry.getEndpointId(endpoint));
+        writer.writeFixedInt(logTag);
         endpoint.requestCodec().write(writer, request);
     }
 

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * The wire format of calls. A frame is a 4-byte length and a body that starts with a call id. A request continues with
- * the endpoint id and the message; a response with a status byte and the message or the error.
+ * the endpoint id, the tag of the caller's log and the message; a response with a status byte and the message or the error.
  *
  * <p>An odd call id permits compression in both directions. A compressed frame has {@link #COMPRESSED_FLAG} in its length, and
  * holds the 4-byte length of the body and the next part of the connection's zstd stream.
@@ -42,8 +42,11 @@ final class Frames {
     /** Decodes a request after its call id, runs its handler and passes the eventual response to {@code sink}. */
     static void serveRequest(ByteReader reader, HandlerRegistry registry, Consumer<Consumer<ByteWriter>> sink) {
         HandlerRegistry.Handler<?, ?> handler = registry.findHandler(reader.readFixedInt());
+        int callerLogTag = reader.readFixedInt();
         if (handler == null) {
             sink.accept(writer -> writeReason(writer, NOT_DELIVERED, NO_HANDLER_REASON));
+        } else if (registry.isOtherLog(callerLogTag) && !handler.endpoint().crossesLogs()) {
+            sink.accept(writer -> writeReason(writer, NOT_DELIVERED, "the node belongs to another log"));
         } else {
             invokeHandler(reader, handler, sink);
         }

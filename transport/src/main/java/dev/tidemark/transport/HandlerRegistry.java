@@ -16,6 +16,22 @@ final class HandlerRegistry {
 
     private final Map<Integer, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
 
+    /** Stands for the id of this node's log on the wire, or is 0 while the node has none. */
+    private volatile int logTag;
+
+    void bindToLog(String logId) {
+        logTag = logId.hashCode() | 1;
+    }
+
+    int getLogTag() {
+        return logTag;
+    }
+
+    boolean isOtherLog(int callerLogTag) {
+        int ownLogTag = logTag;
+        return callerLogTag != 0 && ownLogTag != 0 && callerLogTag != ownLogTag;
+    }
+
     static int getEndpointId(Endpoint<?, ?> endpoint) {
         return endpoint.name().hashCode();
     }

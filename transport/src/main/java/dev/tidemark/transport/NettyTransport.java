@@ -98,6 +98,14 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
         }
     }
 
+    /**
+     * Makes this node and those that are bound to another {@code logId} refuse each other's calls. Nodes with the same cluster name
+     * have different logs after a log was founded again, and the data of one must not answer for the other.
+     */
+    public void bindToLog(String logId) {
+        registry.bindToLog(logId);
+    }
+
     /** Returns the event loops of the interactive lane, which stop when the transport closes. */
     public CarrierLoopGroup getInteractiveLoops() {
         return interactiveLoops;
@@ -111,7 +119,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     @Override
     public <Q, R> CompletableFuture<R> call(
             NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
-        Call<Q, R> call = new Call<>(target, endpoint, request, timeoutMillis);
+        Call<Q, R> call = new Call<>(target, endpoint, request, timeoutMillis, registry.getLogTag());
         if (closed) {
             call.fail("the transport is closed", false);
         } else if (target.equals(localAddress)) {

@@ -111,7 +111,7 @@ public final class InMemoryNetwork implements AutoCloseable {
         @Override
         public <Q, R> CompletableFuture<R> call(
                 NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
-            Call<Q, R> call = new Call<>(target, endpoint, request, timeoutMillis);
+            Call<Q, R> call = new Call<>(target, endpoint, request, timeoutMillis, registry.getLogTag());
             Node peer = nodes.get(target);
             if (peer == null || !isRunning()) {
                 executors.get(endpoint.lane().ordinal()).execute(() -> call.fail("cannot connect", false));

@@ -172,6 +172,24 @@ class NettyTransportTest {
         }
     }
 
+    @Test
+    void refusesCallsFromAnotherLogOnAnOpenConnection() {
+        Endpoint<Long, Long> report =
+                Endpoint.of("report", Lane.CONTROL, Long.class, Long.class).withCrossLogAccess();
+        server.register(INCREMENT, value -> completedFuture(value + 1));
+        server.register(report, value -> completedFuture(value));
+        server.bindToLog("first");
+        assertThat(callIncrement(client, 1).join()).isEqualTo(2);
+
+        client.bindToLog("second");
+        assertTransportFailure(callIncrement(client, 1), "another log", false);
+        assertThat(client.call(serverAddress, report, 1L, TIMEOUT_MILLIS).join())
+                .isEqualTo(1);
+
+        client.bindToLog("first");
+        assertThat(callIncrement(client, 1).join()).isEqualTo(2);
+    }
+
     private byte[] readUntilClosed(byte[] request) throws IOException {
         try (Socket socket = new Socket(serverAddress.host(), serverAddress.port())) {
             socket.setSoTimeout(5_000);

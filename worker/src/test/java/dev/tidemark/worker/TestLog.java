@@ -34,6 +34,7 @@ public final class TestLog implements LogFeed {
     private long lastTimestamp;
     private long nextTimestamp = 1;
     private long truncatedTimestamp;
+    private volatile boolean isSilent;
 
     public TestLog(int partitionCount) {
         this.partitionCount = partitionCount;
@@ -95,6 +96,11 @@ public final class TestLog implements LogFeed {
         return lastTimestamp;
     }
 
+    /** While the log is silent, its cursors deliver nothing, as without a leader. */
+    public void setSilent(boolean newIsSilent) {
+        isSilent = newIsSilent;
+    }
+
     /** Discards the entries that end at or before {@code timestamp}. */
     public synchronized void truncate(long timestamp) {
         truncatedTimestamp = timestamp;
@@ -126,6 +132,10 @@ public final class TestLog implements LogFeed {
             @Override
             public Batch poll(long timeoutMillis) throws InterruptedException {
                 synchronized (TestLog.this) {
+                    if (isSilent) {
+                        TestLog.this.wait(timeoutMillis);
+                        return new Batch.Entries(List.of());
+                    }
                     if (position == lastTimestamp) {
                         TestLog.this.wait(timeoutMillis);
                     }
@@ -138,6 +148,11 @@ public final class TestLog implements LogFeed {
                     position = lastTimestamp;
                     return new Batch.Entries(next);
                 }
+            }
+
+            @Override
+            public boolean isStartVerified() {
+                return !isSilent;
             }
 
             @Override

@@ -18,6 +18,8 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.transport.InMemoryNetwork;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
+import dev.tidemark.worker.partition.Manifest;
+import dev.tidemark.worker.store.RunDirectory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -32,6 +34,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -165,6 +168,44 @@ class WorkerRecoveryTest {
     @Test
     void missingRunsAreReplaced() throws IOException {
         damageFilesAndRestart(".run", file -> assertThat(file.toFile().delete()).isTrue());
+    }
+
+    /** No read reaches the damage, and a new worker has no other source at first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sourceOfADamagedCopyRepairsItself(boolean isFileMissing) throws IOException {
+        stopWorker(2);
+        checkpointAndTruncate();
+        assertItems(1, ROW_COUNT);
+        Path partitionDirectory = directory.resolve("1/partition-0");
+        long runId = Collections.max(
+                Objects.requireNonNull(Manifest.getFile(partitionDirectory).read())
+                        .collectRunIds());
+        Path runFile = RunDirectory.getFile(partitionDirectory, runId);
+        if (isFileMissing) {
+            Files.delete(runFile);
+        } else {
+            flipByte(runFile, 10);
+        }
+        assignPartitions(1, 2, 3);
+        startWorker(3);
+        waitUntil(() -> Files.exists(directory.resolve("1/partition-0.corrupt")));
+
+        startWorker(2);
+        List.of(1, 2, 3).forEach(nodeId -> assertItems(nodeId, ROW_COUNT));
+    }
+
+    @Test
+    void checkpointServesOnlyOnceTheLogHasContinuedIt() throws InterruptedException {
+        stopWorker(2);
+        log.setSilent(true);
+        startWorker(2);
+        // A replica takes 100 ms without an entry for the head of the log.
+        Thread.sleep(500);
+        assertThat(workers.get(2).getPartitionStatuses()).noneMatch(PartitionStatus::isServing);
+
+        log.setSilent(false);
+        assertItems(2, ROW_COUNT);
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Coordinator} of a gateway node. Its constructor does not wait for the cluster. */
@@ -28,14 +29,29 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     private final Services services;
 
+    private final BooleanSupplier isNodeAccepted;
+
     ClusterCoordinator(Services services) {
-        this.services = services;
+        this(services, () -> true);
     }
 
+    private ClusterCoordinator(Services services, BooleanSupplier isNodeAccepted) {
+        this.services = services;
+        this.isNodeAccepted = isNodeAccepted;
+    }
+
+    /** The coordinator is not ready until {@code isNodeAccepted} says that the cluster has accepted its node. */
     public ClusterCoordinator(
-            int nodeId, QueryResources resources, Transport transport, LeaderClient leader, MeterRegistry registry) {
-        this(Services.create(
-                nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, resources, transport, LeaderCaller.of(leader)));
+            int nodeId,
+            QueryResources resources,
+            Transport transport,
+            LeaderClient leader,
+            MeterRegistry registry,
+            BooleanSupplier isNodeAccepted) {
+        this(
+                Services.create(
+                        nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, resources, transport, LeaderCaller.of(leader)),
+                isNodeAccepted);
         services.snapshots().startPolling();
         registry.gauge("tidemark.coordinator.history.holds", services.holds(), Set::size);
         FunctionCounter.builder(
@@ -65,7 +81,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public boolean isReady() {
-        return getTopology().getPartitionCount() > 0;
+        return isNodeAccepted.getAsBoolean() && getTopology().getPartitionCount() > 0;
     }
 
     @Override

@@ -57,6 +57,7 @@ final class RemoteCursor implements LogFeed.Cursor {
     private long truncationStartNanos;
     private boolean isTruncated;
     private boolean isClosed;
+    private volatile boolean hasReceivedEntry;
 
     private record Attempt(NodeAddress replica, FeedRequest request, long startNanos) {}
 
@@ -97,6 +98,11 @@ final class RemoteCursor implements LogFeed.Cursor {
         }
         sendAttempt(resumed);
         return new LogFeed.Batch.Entries(entries);
+    }
+
+    @Override
+    public boolean isStartVerified() {
+        return hasReceivedEntry;
     }
 
     @Override
@@ -226,6 +232,7 @@ final class RemoteCursor implements LogFeed.Cursor {
                 response.entries().getLast().lastTimestamp(), response.nextIndex(), position.partitions());
         waitStartNanos = System.nanoTime();
         truncatedReplicas.clear();
+        hasReceivedEntry = true;
         batchAvailable.signal();
     }
 }

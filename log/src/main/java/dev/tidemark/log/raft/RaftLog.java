@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.log.AppendResult;
@@ -94,11 +93,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 stateMachine,
                 meters,
                 store,
-                new RejoinGate(
-                        transport,
-                        store,
-                        Iterables.concat(options.initialReplicas(), options.seeds()),
-                        this::createReport),
+                new RejoinGate(transport, store, options.initialReplicas(), options.seeds(), this::createReport),
                 new FeedServer(transport, store.getLog(), this::findLeader),
                 new LeaderMonitor(transport),
                 new TruncationLimit());

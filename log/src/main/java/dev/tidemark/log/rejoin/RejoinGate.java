@@ -1,6 +1,7 @@
 package dev.tidemark.log.rejoin;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.FailStop;
@@ -37,6 +38,7 @@ public final class RejoinGate implements AutoCloseable {
     private final Transport transport;
     private final ReplicaStore store;
     private final Supplier<ReplicaReport> localReport;
+    private final List<NodeAddress> seeds;
     private final Set<NodeAddress> knownNodes;
     private final CompletableFuture<VoteRestriction> admission = new CompletableFuture<>();
     private final CountDownLatch closeSignal = new CountDownLatch(1);
@@ -52,12 +54,14 @@ public final class RejoinGate implements AutoCloseable {
     public RejoinGate(
             Transport transport,
             ReplicaStore store,
-            Iterable<NodeAddress> configuredNodes,
+            List<NodeAddress> initialReplicas,
+            List<NodeAddress> seeds,
             Supplier<ReplicaReport> localReport) {
         this.transport = transport;
         this.store = store;
         this.localReport = localReport;
-        knownNodes = Sets.newLinkedHashSet(configuredNodes);
+        this.seeds = seeds;
+        knownNodes = Sets.newLinkedHashSet(Iterables.concat(initialReplicas, seeds));
     }
 
     public void start() {
@@ -115,7 +119,7 @@ public final class RejoinGate implements AutoCloseable {
 
     private void runRound() {
         ReplicaReport local = localReport.get();
-        RejoinRule rule = new RejoinRule(local, collectReports(local));
+        RejoinRule rule = new RejoinRule(local, collectReports(local), seeds);
         NodeAddress leader = rule.findLeader();
         if (leader != null && admission.isDone()) {
             waitDecision = null;

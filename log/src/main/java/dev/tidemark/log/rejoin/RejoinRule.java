@@ -25,11 +25,16 @@ final class RejoinRule {
     /** Keeps the terms after an override apart from those that an absent replica may have used. */
     private static final long OVERRIDE_TERM_GAP = 1 << 20;
 
+    /** Among fewer members, one old disk can hide that the membership has grown. */
+    private static final int MIN_REDUNDANT_MEMBER_COUNT = 3;
+
     private final ReplicaReport local;
+    private final List<NodeAddress> seeds;
     private final List<ReplicaReport> reports;
     private final List<ReplicaReport> foreignReports;
 
-    RejoinRule(ReplicaReport local, List<ReplicaReport> peerReports) {
+    RejoinRule(ReplicaReport local, List<ReplicaReport> peerReports, List<NodeAddress> seeds) {
+        this.seeds = seeds;
         this.local = local;
         Map<Boolean, List<ReplicaReport>> reportsByForeignness = Stream.concat(Stream.of(local), peerReports.stream())
                 .collect(Collectors.partitioningBy(report -> local.findClusterId() != null
@@ -87,7 +92,12 @@ final class RejoinRule {
 
     private RejoinDecision.@Nullable Wait findWaitDecision(ReplicaReport newest) {
         Membership membership = newest.membership();
-        List<NodeAddress> absent = new ArrayList<>(membership.listMembers());
+        Set<NodeAddress> awaited = membership.listMembers();
+        // Otherwise an intact member knows of any growth, and a silent seed has been drained or has never joined.
+        if (newest.lastEntry().index() == 0 || membership.replicas().size() < MIN_REDUNDANT_MEMBER_COUNT) {
+            awaited.addAll(seeds);
+        }
+        List<NodeAddress> absent = new ArrayList<>(awaited);
         absent.removeAll(listAddresses(reports.stream()));
         if (!absent.isEmpty()) {
             return new RejoinDecision.Wait(

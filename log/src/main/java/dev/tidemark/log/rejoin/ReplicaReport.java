@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param membership the latest stored membership, or else the configured initial replicas
  */
 public record ReplicaReport(ReplicaState state, EntryId lastEntry, Membership membership, boolean isLeading) {
-    public static final Endpoint<Empty, ReplicaReport> ENDPOINT =
-            Endpoint.of("log.getReport", Lane.CONTROL, Empty.class, ReplicaReport.class);
+    public static final Endpoint<Empty, ReplicaReport> ENDPOINT = Endpoint.of(
+                    "log.getReport", Lane.CONTROL, Empty.class, ReplicaReport.class)
+            .withCrossLogAccess();
 
     NodeAddress getAddress() {
         return state.address();

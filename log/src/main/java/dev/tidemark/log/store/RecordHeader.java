@@ -15,6 +15,7 @@ record RecordHeader(
     static final int BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + 1;
 
     private static final int CHECKED_OFFSET = Long.BYTES + Integer.BYTES;
+    private static final long MAX_PLAUSIBLE_INDEX = 1L << 48;
     private static final int MEMBERSHIP_FLAG = 1;
     private static final int BATCH_START_FLAG = 2;
 
@@ -28,6 +29,18 @@ record RecordHeader(
                 .put((byte) ((entry.isMembership() ? MEMBERSHIP_FLAG : 0) | (startsBatch ? BATCH_START_FLAG : 0)));
         return header.putInt(Long.BYTES, computeChecksum(header.array(), entry.payload()))
                 .array();
+    }
+
+    /** Returns whether a header of any segment may start at {@code offset}. Few other bytes pass. */
+    static boolean isPlausible(ByteBuffer bytes, int offset) {
+        long index = bytes.getLong(offset + BYTES - 1 - Long.BYTES);
+        long term = bytes.getLong(offset + CHECKED_OFFSET + Integer.BYTES);
+        return index > 0
+                && index < MAX_PLAUSIBLE_INDEX
+                && term > 0
+                && term <= Integer.MAX_VALUE
+                && (bytes.getLong(offset) & 1) != 0
+                && (bytes.get(offset + BYTES - 1) & ~(MEMBERSHIP_FLAG | BATCH_START_FLAG)) == 0;
     }
 
     static RecordHeader decodeHeader(byte[] bytes) {

@@ -58,6 +58,38 @@ final class Segment implements Closeable {
         return new Segment(file, fields.getLong(), fields.getLong());
     }
 
+    /**
+     * Returns whether {@code file}, whose header is zero, has lost that header: it holds an entry above {@code snapshotIndex} that
+     * starts a batch after the first. A spare holds only entries that a snapshot covers, and a crash can tear the first batch.
+     */
+    static boolean hasLostHeader(Path file, long snapshotIndex) throws IOException {
+        try (FileChannel channel = FileIo.openChannel(file)) {
+            long fileBytes = channel.size();
+            for (long start = HEADER_BYTES; start < fileBytes; ) {
+                int length = (int) Math.min(FileIo.TRANSFER_BYTES, fileBytes - start);
+                ByteBuffer window = ByteBuffer.wrap(FileIo.readBytes(channel, start, length + RecordHeader.BYTES));
+                int offset = 0;
+                while (offset < length) {
+                    Record record = RecordHeader.isPlausible(window, offset)
+                            ? readRecord(channel, window.getLong(offset), start + offset, fileBytes)
+                            : null;
+                    if (record != null
+                            && start + offset > HEADER_BYTES
+                            && record.header().startsBatch()
+                            && record.entry().index() > snapshotIndex) {
+                        return true;
+                    }
+                    // A payload is skipped, because a client's data may look like a record.
+                    offset += record == null
+                            ? 1
+                            : RecordHeader.BYTES + record.header().payloadBytes();
+                }
+                start += offset;
+            }
+            return false;
+        }
+    }
+
     Path getFile() {
         return file;
     }
@@ -169,6 +201,11 @@ final class Segment implements Closeable {
     }
 
     private @Nullable Record readRecord(long position, long endPosition) throws IOException {
+        return readRecord(channel, salt, position, endPosition);
+    }
+
+    private static @Nullable Record readRecord(FileChannel channel, long salt, long position, long endPosition)
+            throws IOException {
         byte[] headerBytes = FileIo.readBytes(channel, position, RecordHeader.BYTES);
         RecordHeader header = RecordHeader.decodeHeader(headerBytes);
         long payloadPosition = position + RecordHeader.BYTES;

@@ -29,7 +29,7 @@ final class SegmentRecovery {
 
     /** Returns the non-empty valid segments in order, and passes each of their entries to {@code consumer}. */
     List<Segment> recoverSegments(long snapshotIndex, Consumer<StoredEntry> consumer) throws IOException {
-        List<Segment> remaining = openSegments();
+        List<Segment> remaining = openSegments(snapshotIndex);
         while (remaining.size() > 1 && remaining.get(1).getFirstIndex() <= snapshotIndex + 1) {
             spareFiles.discardSegment(remaining.removeFirst());
         }
@@ -67,7 +67,7 @@ final class SegmentRecovery {
         }
     }
 
-    private List<Segment> openSegments() throws IOException {
+    private List<Segment> openSegments(long snapshotIndex) throws IOException {
         List<Segment> segments = new ArrayList<>();
         for (Path file : MoreFiles.listFiles(directory)) {
             if (!file.toString().endsWith(SpareFiles.SUFFIX)) {
@@ -80,7 +80,8 @@ final class SegmentRecovery {
             Segment segment = Segment.openSegment(file, header);
             if (segment != null) {
                 segments.add(segment);
-            } else if (Arrays.equals(header, new byte[Segment.HEADER_BYTES])) {
+            } else if (Arrays.equals(header, new byte[Segment.HEADER_BYTES])
+                    && !Segment.hasLostHeader(file, snapshotIndex)) {
                 spareFiles.adoptFile(file);
             } else {
                 quarantine.moveFile(file, "its header is corrupt");

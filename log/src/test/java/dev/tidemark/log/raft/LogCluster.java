@@ -118,10 +118,14 @@ final class LogCluster implements AutoCloseable {
     }
 
     Replica startReplica(NodeAddress address) {
+        return startReplica(address, List.of());
+    }
+
+    Replica startReplica(NodeAddress address, List<NodeAddress> seeds) {
         Transport transport = network.startNode(address);
         RecordingStateMachine stateMachine = new RecordingStateMachine();
         LogOptions options =
-                new LogOptions(getDirectory(address), addresses, List.of(), null, segmentBytes, 1, maxUnwrittenBytes);
+                new LogOptions(getDirectory(address), addresses, seeds, null, segmentBytes, 1, maxUnwrittenBytes);
         RaftLog log = RaftLog.open(options, transport, stateMachine, new SimpleMeterRegistry());
         replicas.put(address, new Replica(address, transport, log, stateMachine));
         return getReplica(address);

@@ -94,6 +94,53 @@ class RejoinGateTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"EMPTY", "OLD"})
+    void founderOfAGrownClusterWaitsForItsSeeds(DiskFault fault) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1).startAll()) {
+            NodeAddress founder = LogCluster.createAddress(0);
+            List<NodeAddress> seeds = List.of(LogCluster.createAddress(1), LogCluster.createAddress(2));
+            cluster.commitEntries(5, 10);
+            cluster.killAll();
+            Path oldDisk = cluster.backUpDisk(founder);
+            cluster.startReplica(founder, seeds);
+            seeds.forEach(seed -> cluster.startReplica(seed, seeds));
+            List<NodeAddress> members = List.of(founder, seeds.getFirst(), seeds.getLast());
+            cluster.awaitLeader().log().changeReplicas(members).join();
+            commitUpTo(cluster, members, 10);
+            List<Long> acknowledged = cluster.awaitConvergence().stateMachine().getTimestamps();
+            cluster.killAll();
+            if (fault == DiskFault.OLD) {
+                cluster.restoreDisk(founder, oldDisk);
+            } else {
+                cluster.wipeDisk(founder);
+            }
+
+            RaftLog log = cluster.startReplica(founder, seeds).log();
+            waitUntil(
+                    "the founder has decided",
+                    () -> log.getStatus().waitingFor().equals(seeds)
+                            || log.awaitClusterId().isDone());
+            assertThat(log.getStatus().waitingFor()).isEqualTo(seeds);
+
+            seeds.forEach(seed -> cluster.startReplica(seed, seeds));
+            assertAllReplicasHold(cluster, acknowledged);
+        }
+    }
+
+    @Test
+    void threeMembersRestartWithoutASeedThatIsNoMember() throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            commitUpTo(cluster, cluster.getAddresses(), 5);
+            List<Long> acknowledged = cluster.awaitConvergence().stateMachine().getTimestamps();
+            cluster.killAll();
+
+            cluster.getAddresses()
+                    .forEach(address -> cluster.startReplica(address, List.of(LogCluster.createAddress(3))));
+            assertAllReplicasHold(cluster, acknowledged);
+        }
+    }
+
     @Test
     void wipedMajorityDoesNotBootstrapAndNeedsAnOperator() throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +29,14 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaStoreTest {
     private static final NodeAddress ADDRESS = new NodeAddress("replica", 1);
     private static final Membership MEMBERSHIP = new Membership(List.of(ADDRESS), List.of());
     private static final int SEGMENT_BYTES = 4096;
+    private static final int SECTOR_BYTES = 512;
     private static final int PAYLOAD_BYTES = 100;
     private static final int RECORD_BYTES = RecordHeader.BYTES + PAYLOAD_BYTES;
 
@@ -116,6 +120,52 @@ class ReplicaStoreTest {
         writeBatches(1, 5);
         flipByte(findFirstSegment(), Segment.HEADER_BYTES - 1);
         assertRecoversDamaged(List.of());
+    }
+
+    /** The log has recycled segments, a snapshot and several live segments. Only damage that reaches the last batch may pass for a crash. */
+    @ParameterizedTest
+    @ValueSource(bytes = {0, -1})
+    void detectsDamageOfAnySectorThatLosesEntries(byte fillValue, @TempDir Path damagedDirectory) throws IOException {
+        List<StoredEntry> entries = writeBatches(110, 1);
+        try (ReplicaStore store = openStore(directory)) {
+            saveSnapshot(store, 70);
+            store.getLog().truncatePrefix(71);
+        }
+        List<Path> files = MoreFiles.listFiles(directory);
+        for (Path file : files) {
+            for (int offset = 0; offset < Files.size(file); offset += SECTOR_BYTES) {
+                MoreFiles.deleteDirectoryContents(damagedDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+                for (Path source : files) {
+                    byte[] bytes = Files.readAllBytes(source);
+                    if (source.equals(file)) {
+                        Arrays.fill(bytes, offset, Math.min(bytes.length, offset + SECTOR_BYTES), fillValue);
+                    }
+                    Files.write(damagedDirectory.resolve(source.getFileName()), bytes);
+                }
+                try (ReplicaStore store = openStore(damagedDirectory)) {
+                    int keptCount = (int) store.getLastEntry().index();
+                    if (!store.getStateFile().getState().hasLostData()) {
+                        assertThat(keptCount)
+                                .as("entries after damage at offset %d", offset)
+                                .isGreaterThanOrEqualTo(entries.size() - 1 - Math.ceilDiv(SECTOR_BYTES, RECORD_BYTES));
+                        assertLogHolds(store.getLog(), entries.subList(70, keptCount), 70);
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void takesATornFirstBatchWithoutItsHeaderForASpare() throws IOException {
+        writeBatches(1, 20);
+        Path file = findFirstSegment();
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, 0, SECTOR_BYTES, (byte) 0);
+        Files.write(file, bytes);
+
+        try (ReplicaStore store = openStore(directory)) {
+            assertThat(store.getStateFile().getState().hasLostData()).isFalse();
+        }
     }
 
     @Test

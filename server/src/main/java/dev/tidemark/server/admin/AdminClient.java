@@ -107,7 +107,12 @@ public final class AdminClient implements AutoCloseable {
     public ClusterCoordinator createCoordinator() {
         getReport();
         return new ClusterCoordinator(
-                OWN_NODE_ID, QueryResources.createStandalone(), transport, leader, new SimpleMeterRegistry());
+                OWN_NODE_ID,
+                QueryResources.createStandalone(),
+                transport,
+                leader,
+                new SimpleMeterRegistry(),
+                () -> true);
     }
 
     public void assignRoles(int nodeId, Set<Topology.Role> roles) {

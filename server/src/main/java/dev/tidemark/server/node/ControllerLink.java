@@ -7,13 +7,17 @@ import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.log.LeaderClient;
+import dev.tidemark.log.LogStatus;
 import dev.tidemark.server.config.NodeConfig;
+import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +31,12 @@ final class ControllerLink {
     private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final NodeConfig config;
+    private final Transport transport;
     private final LeaderClient leader;
+    /** The answers to the last query of {@link #findReplacementLogId}. */
+    private List<CompletableFuture<Optional<LogStatus>>> logStatuses = List.of();
+
+    private volatile boolean isAccepted;
     private volatile Topology topology = Topology.UNINITIALIZED;
     private volatile List<NodeAddress> logReplicas;
     private volatile boolean available;
@@ -38,6 +47,7 @@ final class ControllerLink {
 
     ControllerLink(NodeConfig config, Transport transport) {
         this.config = config;
+        this.transport = transport;
         this.logReplicas = config.listKnownLogReplicas();
         this.leader = new LeaderClient(transport, this::getLogReplicas);
     }
@@ -52,6 +62,11 @@ final class ControllerLink {
 
     List<NodeAddress> getLogReplicas() {
         return logReplicas;
+    }
+
+    /** Returns whether a controller has accepted this node, which it does not if its id or address is another node's. */
+    boolean isAccepted() {
+        return isAccepted;
     }
 
     boolean isLogReplica() {
@@ -87,6 +102,8 @@ final class ControllerLink {
                 adoptTopology(response.topology());
             }
             available = response.available();
+            isAccepted = true;
+            logStatuses = List.of();
             lastResponseNanos = System.nanoTime();
             return response;
         } catch (CompletionException failure) {
@@ -98,6 +115,32 @@ final class ControllerLink {
             lastFailure = reason;
             return null;
         }
+    }
+
+    /**
+     * Returns the id of a log that has a leader at the replicas' addresses, if none of them belongs to {@code logId} any longer. It
+     * does not block, but uses the answers to its previous call. Called by the thread of {@link #sendHeartbeat}.
+     */
+    @Nullable
+    String findReplacementLogId(String logId) {
+        if (!logStatuses.stream().allMatch(CompletableFuture::isDone)) {
+            return null;
+        }
+        List<LogStatus> statuses =
+                logStatuses.stream().flatMap(status -> status.join().stream()).toList();
+        logStatuses = logReplicas.stream()
+                .map(replica -> transport
+                        .call(replica, LogStatus.ENDPOINT, Empty.INSTANCE, CALL_TIMEOUT_MILLIS)
+                        .thenApply(Optional::of)
+                        .exceptionally(unreachable -> Optional.empty()))
+                .toList();
+        return statuses.stream().anyMatch(status -> logId.equals(status.clusterId()))
+                ? null
+                : statuses.stream()
+                        .filter(status -> status.role() == LogStatus.Role.LEADER)
+                        .findAny()
+                        .map(LogStatus::clusterId)
+                        .orElse(null);
     }
 
     private void adoptTopology(Topology next) {

@@ -14,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +22,10 @@ import org.slf4j.LoggerFactory;
 
 /** A node's locked data directory. An identity file ties it to one node of one cluster. */
 final class DataDirectory implements AutoCloseable {
+    static final String REMEDY =
+            "keep it, because it may be the only copy, and set 'data-dir' to a new directory to join without it";
+
+    private static final String LOG_ID_FILE_NAME = "log-id";
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 1;
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
@@ -42,6 +47,7 @@ final class DataDirectory implements AutoCloseable {
                 ProcessLock.acquire(config.dataDirectory().resolve("lock"), LOCK_TIMEOUT));
         try {
             directory.checkIdentity(config);
+            directory.checkWorkerLogId();
             directory.restrictSubdirectories();
         } catch (IOException | RuntimeException failure) {
             directory.close();
@@ -58,24 +64,33 @@ final class DataDirectory implements AutoCloseable {
         return path.resolve("worker");
     }
 
+    /** Returns {@link #getWorkerDirectory}, which then exists and is tied to the log if that is known. */
+    synchronized Path prepareWorkerDirectory() throws IOException {
+        Files.createDirectories(getWorkerDirectory());
+        String logId = findLogId();
+        if (logId != null) {
+            storeLogId(logId);
+        }
+        return getWorkerDirectory();
+    }
+
     /**
      * Records the id of the log that the data derives from, and fails if it derives from another. That happens when all
      * log replicas have lost their disks: the new log is empty, and rows from the old one must not reappear in it.
      */
-    void checkLogId(String logId) {
+    synchronized void checkLogId(String logId) {
         if (logId.equals(checkedLogId)) {
             return;
         }
         try {
             String stored = findLogId();
-            if (stored == null) {
-                AtomicFiles.write(getLogIdFile(), appendChecksum(logId + "\n"));
-            } else if (!stored.equals(logId)) {
+            if (stored != null && !stored.equals(logId)) {
                 throw new OperatorException(
                         "setting 'data-dir' = '%s' holds data from the log %s, but the log replicas have founded the new log"
-                                + " %s; restore their disks, or empty this directory",
-                        path, stored, logId);
+                                + " %s; restore their disks. If they are lost, %s",
+                        path, stored, logId, REMEDY);
             }
+            storeLogId(logId);
             checkedLogId = logId;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
@@ -85,13 +100,32 @@ final class DataDirectory implements AutoCloseable {
     /** Returns the id that {@link #checkLogId} recorded, or null. */
     @Nullable
     String findLogId() throws IOException {
-        String stored = readVerified(getLogIdFile());
-        return stored == null ? null : stored.strip();
+        String stored = readLogId(path);
+        return stored != null ? stored : readLogId(getWorkerDirectory());
     }
 
     @Override
     public void close() throws IOException {
         lock.close();
+    }
+
+    /** The worker's directory has its own copy of the id, because it may be another disk. */
+    private void checkWorkerLogId() throws IOException {
+        String workerLogId = readLogId(getWorkerDirectory());
+        if (workerLogId != null && !workerLogId.equals(findLogId())) {
+            throw new OperatorException(
+                    "%s holds data from another cluster's log %s, but this node follows the log %s; move it elsewhere, and the node"
+                            + " will copy its partitions from the cluster",
+                    getWorkerDirectory(), workerLogId, Objects.requireNonNull(findLogId()));
+        }
+    }
+
+    private void storeLogId(String logId) throws IOException {
+        for (Path directory : List.of(path, getWorkerDirectory())) {
+            if (Files.exists(directory) && readLogId(directory) == null) {
+                AtomicFiles.write(directory.resolve(LOG_ID_FILE_NAME), appendChecksum(logId + "\n"));
+            }
+        }
     }
 
     /** Either may be a link to another disk, which the mode of this directory does not protect. */
@@ -116,15 +150,15 @@ final class DataDirectory implements AutoCloseable {
             } else if (!stored.equals(expected)) {
                 throw new OperatorException(
                         "setting 'data-dir' = '%s' holds the data of [%s], but this node is [%s]; correct the settings or"
-                                + " use an empty directory",
+                                + " set 'data-dir' to a new directory",
                         path,
                         stored.strip().replace("\n", ", "),
                         expected.strip().replace("\n", ", "));
             }
         }
         if (invalidCopies.equals(copies)) {
-            adoptUnidentifiedData(
-                    Stream.concat(copies.stream(), Stream.of(getLogIdFile())).anyMatch(Files::exists));
+            adoptUnidentifiedData(Stream.concat(copies.stream(), Stream.of(path.resolve(LOG_ID_FILE_NAME)))
+                    .anyMatch(Files::exists));
         }
         for (Path copy : invalidCopies) {
             AtomicFiles.write(copy, appendChecksum(expected));
@@ -138,22 +172,20 @@ final class DataDirectory implements AutoCloseable {
     private void adoptUnidentifiedData(boolean wasInitialized) throws IOException {
         boolean hasWorkerData = Files.exists(getWorkerDirectory());
         if (!wasInitialized && (hasWorkerData || Files.exists(getLogDirectory()))) {
-            throw new OperatorException(
-                    "setting 'data-dir' = '%s' holds data but no identity file; use an empty directory, and the node will"
-                            + " copy its data from the cluster",
-                    path);
+            throw new OperatorException("setting 'data-dir' = '%s' holds data but no identity file; %s", path, REMEDY);
         }
         if (hasWorkerData && findLogId() == null) {
             Path target = Files.createTempDirectory(path, "worker-unidentified-");
             Files.move(getWorkerDirectory(), target, StandardCopyOption.ATOMIC_MOVE);
             LOGGER.warn(
-                    "the identity files are damaged, so the worker's files were moved to {}; delete them once the node serves",
+                    "the identity files are damaged, so the worker's files were moved to {}; keep them until you have checked that the cluster has its data",
                     target);
         }
     }
 
-    private Path getLogIdFile() {
-        return path.resolve("log-id");
+    private static @Nullable String readLogId(Path directory) throws IOException {
+        String stored = readVerified(directory.resolve(LOG_ID_FILE_NAME));
+        return stored == null ? null : stored.strip();
     }
 
     private static @Nullable String readVerified(Path file) throws IOException {

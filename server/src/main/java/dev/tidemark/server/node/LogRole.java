@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A log replica with the sequencer and the controller that run on it while it leads. */
@@ -29,7 +30,13 @@ final class LogRole implements ControlledLog, AutoCloseable {
     private final ScheduledExecutorService controllerThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller").daemon().factory());
 
-    LogRole(NodeConfig config, NodeBudget budget, DataDirectory directory, Transport transport, MeterRegistry registry)
+    LogRole(
+            NodeConfig config,
+            NodeBudget budget,
+            DataDirectory directory,
+            Transport transport,
+            MeterRegistry registry,
+            Consumer<String> logIdListener)
             throws IOException {
         sequencer = new SequencerService(budget.sequencerBytes(), transport, registry);
         log = RaftLog.open(
@@ -42,9 +49,9 @@ final class LogRole implements ControlledLog, AutoCloseable {
                 transport,
                 sequencer,
                 registry);
-        log.awaitClusterId().whenComplete((clusterId, failure) -> {
+        log.awaitClusterId().thenAccept(logIdListener).whenComplete((_, failure) -> {
             if (failure != null) {
-                FailStop.halt("setting 'data-dir' holds another cluster's log; use an empty directory", failure);
+                FailStop.halt("setting 'data-dir' holds the data of another log; " + DataDirectory.REMEDY, failure);
             }
         });
         sequencer.start(log);

@@ -17,7 +17,6 @@ import dev.tidemark.server.security.SecurityDirectory;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.transport.NettyTransport;
-import dev.tidemark.transport.Transport;
 import dev.tidemark.worker.Worker;
 import dev.tidemark.worker.WorkerOptions;
 import io.micrometer.core.instrument.Gauge;
@@ -49,10 +48,12 @@ final class NodeServer implements AutoCloseable {
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
     private final DataDirectory directory;
     private final PrometheusMeterRegistry registry;
+    private final NettyTransport transport;
     private final ControllerLink controller;
     private final @Nullable LogRole log;
     private final @Nullable Worker worker;
     private final @Nullable ClusterCoordinator coordinator;
+    private volatile @Nullable String logId;
     private volatile boolean closing;
     private volatile long frontierLagMicros;
 
@@ -67,25 +68,35 @@ final class NodeServer implements AutoCloseable {
         registry = Metrics.createRegistry();
         NodeBudget budget = NodeBudget.divideProcess(config.roles());
         int processorCount = budget.processorCount();
-        NettyTransport transport = register(
+        transport = register(
                 config.createTransport(config.address(), Math.ceilDiv(processorCount, PROCESSORS_PER_EVENT_LOOP)));
         transport.bindTo(registry);
+        if (directory.findLogId() instanceof String storedLogId) {
+            adoptLogId(storedLogId);
+        }
         bindPort("rpc-port", () -> {
             transport.listen(config.bindHost());
             return transport;
         });
         controller = new ControllerLink(config, transport);
-        log = config.hasRole(Role.LOG) ? register(new LogRole(config, budget, directory, transport, registry)) : null;
+        log = config.hasRole(Role.LOG)
+                ? register(new LogRole(config, budget, directory, transport, registry, this::adoptLogId))
+                : null;
         QueryResources resources =
                 QueryResources.create(budget.statementBytes(), register(QueryExecutors.start(processorCount)));
-        worker = config.hasRole(Role.WORKER) ? register(openWorker(transport, budget, resources.memory())) : null;
+        worker = config.hasRole(Role.WORKER) ? register(openWorker(budget, resources.memory())) : null;
         coordinator = config.hasRole(Role.GATEWAY)
                 ? register(new ClusterCoordinator(
-                        config.id(), resources, transport, controller.getLeaderClient(), registry))
+                        config.id(),
+                        resources,
+                        transport,
+                        controller.getLeaderClient(),
+                        registry,
+                        controller::isAccepted))
                 : null;
         startHeartbeats();
         if (coordinator != null) {
-            startGateway(coordinator, transport);
+            startGateway(coordinator);
         }
         register(bindPort("http-port", () -> new HttpEndpoint(config.httpAddress(), registry, this::getStatus)));
         transport.register(NodeStatus.ENDPOINT, request -> CompletableFuture.completedFuture(getStatus()));
@@ -109,9 +120,9 @@ final class NodeServer implements AutoCloseable {
         LOGGER.info("node {} stopped", config.id());
     }
 
-    private Worker openWorker(Transport transport, NodeBudget budget, MemoryPool statementMemory) throws IOException {
+    private Worker openWorker(NodeBudget budget, MemoryPool statementMemory) throws IOException {
         WorkerOptions options = new WorkerOptions(
-                directory.getWorkerDirectory(),
+                directory.prepareWorkerDirectory(),
                 config.id(),
                 budget.workerBytes(),
                 statementMemory,
@@ -120,7 +131,7 @@ final class NodeServer implements AutoCloseable {
                 options, transport, new RemoteLogFeed(transport, controller::getLogReplicas, config.id()), registry);
     }
 
-    private void startGateway(ClusterCoordinator clusterCoordinator, NettyTransport transport) throws IOException {
+    private void startGateway(ClusterCoordinator clusterCoordinator) throws IOException {
         SecurityDirectory security = config.security();
         GatewayOptions options = new GatewayOptions(
                 config.id(),
@@ -174,9 +185,12 @@ final class NodeServer implements AutoCloseable {
         Heartbeat.Response response =
                 controller.sendHeartbeat(listPartitionStatuses(), coordinator == null ? null : coordinator.getStatus());
         if (response == null) {
+            if (logId != null && controller.findReplacementLogId(logId) instanceof String replacementLogId) {
+                directory.checkLogId(replacementLogId);
+            }
             return;
         }
-        directory.checkLogId(response.logId());
+        adoptLogId(response.logId());
         if (worker != null) {
             worker.updateTopology(controller.getTopology());
             frontierLagMicros = listPartitionStatuses().stream()
@@ -187,6 +201,13 @@ final class NodeServer implements AutoCloseable {
         if (log != null) {
             log.allowTruncation(response.truncationTimestamp());
         }
+    }
+
+    /** Fails if the data directory derives from another log. */
+    private void adoptLogId(String newLogId) {
+        directory.checkLogId(newLogId);
+        transport.bindToLog(newLogId);
+        logId = newLogId;
     }
 
     private List<PartitionStatus> listPartitionStatuses() {

@@ -99,6 +99,26 @@ class DataDirectoryTest {
         }
     }
 
+    @Test
+    void refusesTheWorkerDirectoryOfAnotherLog(@TempDir Path otherPath) throws IOException {
+        for (Path nodePath : List.of(path, otherPath)) {
+            try (DataDirectory directory = open(TestSettings.create(nodePath))) {
+                directory.prepareWorkerDirectory();
+                directory.checkLogId(nodePath.toString());
+            }
+        }
+        Files.move(path.resolve("worker"), path.resolve("own-worker"));
+        Files.move(otherPath.resolve("worker"), path.resolve("worker"));
+
+        assertThatThrownBy(() -> open(TestSettings.create(path))).hasMessageContaining("another cluster's log");
+
+        Files.delete(path.resolve("log-id"));
+        try (DataDirectory directory = open(TestSettings.create(path))) {
+            assertThatThrownBy(() -> directory.checkLogId(path.toString()))
+                    .hasMessageContaining("may be the only copy");
+        }
+    }
+
     private static DataDirectory open(Settings settings) throws IOException {
         return DataDirectory.open(NodeConfig.parse(settings));
     }

@@ -1,14 +1,21 @@
 package dev.tidemark.systemtests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.server.local.Layout;
+import dev.tidemark.server.local.LocalCluster;
 import dev.tidemark.server.local.LocalNode;
+import dev.tidemark.server.local.SettingOverride;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +74,24 @@ class MembershipTest {
             load.stopAndVerify();
             cluster.killNodes(1);
             load.stopAndVerify();
+        }
+    }
+
+    @Test
+    void nodeWithTheIdOfAnotherAcceptsNoSession() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            LocalCluster local = cluster.getLocalCluster();
+            local.addNode(2, Set.of(Role.GATEWAY));
+            local.applyOverrides(List.of(SettingOverride.parse("2:id=1")));
+            cluster.launchNode(2);
+
+            TestCluster.waitUntil(
+                    "the controller refuses the node",
+                    () -> cluster.describeNodes().getLast().detail().contains("id 1 belongs to"));
+            assertThatThrownBy(() -> cluster.connect(2).close())
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            refusal -> assertThat(refusal.getSQLState()).isEqualTo("57P03"));
         }
     }
 

@@ -57,9 +57,15 @@ record CheckpointDownload(Transport transport, int partition, Path directory, Bo
         try (RunDirectory runs = new RunDirectory(directory, Set.of(), () -> 0)) {
             for (long runId : offered.manifest().collectRunIds()) {
                 copyRun(peer, offered.lease(), runId);
-                Run run = runs.openRun(runId);
-                run.verifyBlocks();
-                run.sync(() -> false);
+                try {
+                    Run run = runs.openRun(runId);
+                    run.verifyBlocks();
+                    run.sync(() -> false);
+                } catch (CorruptDataException e) {
+                    var request = new CheckpointProtocol.VerifyRun(partition, runId);
+                    transport.call(peer, CheckpointProtocol.VERIFY, request, READ_TIMEOUT_MILLIS);
+                    throw e;
+                }
             }
         } finally {
             transport.call(peer, CheckpointProtocol.CLOSE, offered.lease(), OPEN_TIMEOUT_MILLIS);

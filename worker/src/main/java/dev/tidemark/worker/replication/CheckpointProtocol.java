@@ -12,6 +12,10 @@ final class CheckpointProtocol {
             Endpoint.of("worker.checkpoint.open", Lane.BULK, OpenRequest.class, OpenResponse.class);
     static final Endpoint<ReadRun, RunPart> READ =
             Endpoint.of("worker.checkpoint.read", Lane.BULK, ReadRun.class, RunPart.class);
+    /** Asks the sender to verify a run that arrived damaged. No read may ever reach the damage, so nothing else would repair it. */
+    static final Endpoint<VerifyRun, Empty> VERIFY =
+            Endpoint.of("worker.checkpoint.verify", Lane.BULK, VerifyRun.class, Empty.class);
+
     static final Endpoint<Lease, Empty> CLOSE =
             Endpoint.of("worker.checkpoint.close", Lane.BULK, Lease.class, Empty.class);
 
@@ -31,6 +35,8 @@ final class CheckpointProtocol {
     record Lease(long id) {}
 
     record ReadRun(Lease lease, long runId, long offset) {}
+
+    record VerifyRun(int partition, long runId) {}
 
     record RunPart(Bytes data, long fileBytes) {}
 }

@@ -11,6 +11,8 @@ import dev.tidemark.transport.Transport;
 import dev.tidemark.worker.partition.Manifest;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.read.ReplicaLookup;
+import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -59,6 +61,7 @@ public final class CheckpointServer implements AutoCloseable {
         Files.createDirectories(directory);
         transport.register(CheckpointProtocol.OPEN, request -> submitHandler(() -> openLease(request)));
         transport.register(CheckpointProtocol.READ, request -> submitHandler(() -> readRun(request)));
+        transport.register(CheckpointProtocol.VERIFY, request -> submitHandler(() -> verifyRun(request)));
         transport.register(
                 CheckpointProtocol.CLOSE,
                 lease -> submitHandler(() -> {
@@ -96,9 +99,13 @@ public final class CheckpointServer implements AutoCloseable {
             Path links = Files.createDirectory(directory.resolve(Long.toString(lease.id())));
             leases.put(lease, links);
             for (long runId : manifest.collectRunIds()) {
-                Files.createLink(
-                        RunDirectory.getFile(links, runId),
-                        RunDirectory.getFile(replica.getDirectory().getPath(), runId));
+                Path file = RunDirectory.getFile(replica.getDirectory().getPath(), runId);
+                if (Files.notExists(file)) {
+                    leases.invalidate(lease);
+                    replica.getFailure().complete(file + " is missing");
+                    return new CheckpointProtocol.Refused("its checkpoint is damaged");
+                }
+                Files.createLink(RunDirectory.getFile(links, runId), file);
             }
             return new CheckpointProtocol.Offered(lease, manifest);
         }
@@ -117,6 +124,23 @@ public final class CheckpointServer implements AutoCloseable {
             file.readFully(data);
             return new CheckpointProtocol.RunPart(Bytes.wrap(data), file.length());
         }
+    }
+
+    private Empty verifyRun(CheckpointProtocol.VerifyRun request) {
+        PartitionReplica replica = replicas.findServingReplica(request.partition());
+        try (RunDirectory.Pin pin =
+                replica == null ? null : replica.getDirectory().tryPin()) {
+            if (replica != null
+                    && pin != null
+                    && replica.getDurableManifest().collectRunIds().contains(request.runId())) {
+                try {
+                    Run.verifyFile(RunDirectory.getFile(replica.getDirectory().getPath(), request.runId()));
+                } catch (CorruptDataException e) {
+                    replica.getFailure().complete(e.getMessage());
+                }
+            }
+        }
+        return Empty.INSTANCE;
     }
 
     private <T> CompletableFuture<T> submitHandler(Callable<T> handler) {

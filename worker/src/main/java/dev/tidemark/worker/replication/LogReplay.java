@@ -30,6 +30,10 @@ record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
                 }
                 window.idleNanos += System.nanoTime() - pollStartNanos;
                 entries.forEach(entry -> applier.applyEntry(entry, replicas));
+                if (!cursor.isStartVerified()) {
+                    // The checkpoint may be from another log, or from entries that this one has lost.
+                    continue;
+                }
                 long applied = replica.getAppliedTimestamp();
                 Long frontier = follower.findFrontier();
                 if (frontier != null && applied >= frontier - MAX_JOIN_LAG_MICROS) {

@@ -10,19 +10,19 @@ import java.util.List;
  * and a search reads a few adjacent cache lines per level.
  */
 final class BlockIndex {
-    static final int ENTRY_BYTES = 2 * Long.BYTES;
+    static final int ENTRY_WORD_COUNT = 2;
 
     private static final int FAN_OUT = 16;
 
-    private final RunContents contents;
+    private final VerifiedWords words;
     private final long offset;
     private final int blockCount;
     /** Root first. Each level holds the first of every {@link #FAN_OUT} prefixes of the next; the stored index is the last. */
     private final long[][] levels;
 
-    /** The entries start at {@code offset}, which is also the end of the last block. */
-    BlockIndex(RunContents contents, long offset, int blockCount) {
-        this.contents = contents;
+    /** The entries are the first of {@code words}. They start at {@code offset}, which is also the end of the last block. */
+    BlockIndex(VerifiedWords words, long offset, int blockCount) {
+        this.words = words;
         this.offset = offset;
         this.blockCount = blockCount;
         List<long[]> samples = new ArrayList<>();
@@ -37,12 +37,12 @@ final class BlockIndex {
 
     /** Returns {@link Keys#getPrefix} of the first key of {@code block}. */
     long getPrefix(int block) {
-        return contents.getLong(offset + (long) block * ENTRY_BYTES);
+        return words.getWord(block * ENTRY_WORD_COUNT);
     }
 
     /** Returns the offset of {@code block}, which may be the number of blocks. */
     long getOffset(int block) {
-        return block == blockCount ? offset : contents.getLong(offset + (long) block * ENTRY_BYTES + Long.BYTES);
+        return block == blockCount ? offset : words.getWord(block * ENTRY_WORD_COUNT + 1);
     }
 
     /** Returns the last block whose prefix is below {@code prefix}, or 0. */
@@ -55,10 +55,13 @@ final class BlockIndex {
             }
             position *= FAN_OUT;
         }
-        int end = Math.min(blockCount, position + FAN_OUT);
-        for (int block = position + 1; block < end; block++) {
-            position += Long.compareUnsigned(getPrefix(block), prefix) >>> (Integer.SIZE - 1);
+        int start = position;
+        int end = Math.min(blockCount, start + FAN_OUT);
+        for (int block = start + 1; block < end; block++) {
+            position += Long.compareUnsigned(words.getUnverifiedWord(block * ENTRY_WORD_COUNT), prefix)
+                    >>> (Integer.SIZE - 1);
         }
+        words.verifyRange(start * ENTRY_WORD_COUNT, end * ENTRY_WORD_COUNT);
         return position;
     }
 }

@@ -39,7 +39,8 @@ public final class Run {
     private final Path file;
     private final RunContents contents;
     private final BlockIndex blockIndex;
-    private final long bloomOffset;
+    private final VerifiedWords metadata;
+    private final int bloomStartIndex;
     // Copies from the summary, which save a look-up its cache misses.
     private final int bloomWordCount;
     private final long firstKeyPrefix;
@@ -71,7 +72,7 @@ public final class Run {
         }
     }
 
-    /** Takes ownership of {@code contents} and verifies its metadata. Each block is verified whenever it is read. */
+    /** Takes ownership of {@code contents} and verifies its metadata. Each block and word of metadata is verified whenever it is read. */
     Run(long id, Path file, RunContents contents) {
         this.id = id;
         this.file = file;
@@ -83,6 +84,7 @@ public final class Run {
                 indexOffset >= Math.max(0, contents.getByteCount() - Integer.MAX_VALUE) && indexOffset <= trailerOffset,
                 "the metadata offset is out of range");
         long checksumOffset = contents.getByteCount() - Integer.BYTES;
+        metadata = new VerifiedWords(file, contents, indexOffset, (int) (trailerOffset - indexOffset) / Long.BYTES);
         CRC32C checksum = new CRC32C();
         checksum.update(contents.getSlice(indexOffset, (int) (checksumOffset - indexOffset)));
         checkIntegrity((int) checksum.getValue() == contents.getInt(checksumOffset), "the metadata checksum differs");
@@ -92,8 +94,8 @@ public final class Run {
         byte[] encodedSummary = new byte[contents.getInt(trailerOffset + Long.BYTES)];
         contents.copyBytes(trailerOffset - encodedSummary.length, encodedSummary, encodedSummary.length, false);
         summary = SUMMARY_CODEC.decode(encodedSummary).truncateKeys();
-        blockIndex = new BlockIndex(contents, indexOffset, summary.blockCount());
-        bloomOffset = indexOffset + (long) summary.blockCount() * BlockIndex.ENTRY_BYTES;
+        blockIndex = new BlockIndex(metadata, indexOffset, summary.blockCount());
+        bloomStartIndex = summary.blockCount() * BlockIndex.ENTRY_WORD_COUNT;
         bloomWordCount = summary.bloomWordCount();
         firstKeyPrefix = summary.blockCount() == 0 ? 0 : blockIndex.getPrefix(0);
         lastKeyPrefix = Keys.getPrefix(
@@ -128,6 +130,16 @@ public final class Run {
         }
     }
 
+    /** Throws {@link CorruptDataException} if any part of {@code file}, which need not be open, is damaged. */
+    public static void verifyFile(Path file) {
+        Run run = open(0, file);
+        try {
+            run.verifyBlocks();
+        } finally {
+            run.freeMemory();
+        }
+    }
+
     public long getId() {
         return id;
     }
@@ -144,7 +156,7 @@ public final class Run {
     public void verifyBlocks() {
         byte[] buffer = Cursor.NO_BYTES;
         for (int block = 0; block < summary.blockCount(); block++) {
-            buffer = readBlock(block, buffer, true);
+            buffer = readBlock(block, getBlockLength(block), buffer, true);
         }
     }
 
@@ -182,9 +194,9 @@ public final class Run {
         if (bloomWordCount == 0) {
             return true;
         }
-        long wordIndex = BloomFilter.getWordIndex(keyHash, bloomWordCount);
+        int wordIndex = bloomStartIndex + BloomFilter.getWordIndex(keyHash, bloomWordCount);
         long mask = BloomFilter.getMask(keyHash);
-        return (contents.getLong(bloomOffset + wordIndex * Long.BYTES) & mask) == mask;
+        return (metadata.getWord(wordIndex) & mask) == mask;
     }
 
     /** Returns true for every key if the run is empty. It may return false for a key that starts like a long last key. */
@@ -207,10 +219,9 @@ public final class Run {
         return (int) (blockIndex.getOffset(block + 1) - blockIndex.getOffset(block)) - Integer.BYTES;
     }
 
-    /** Copies the entries of {@code block} into {@code buffer} or a larger array, verifies them and returns the array. */
-    byte[] readBlock(int block, byte[] buffer, boolean isScan) {
+    /** Copies the {@code length} bytes of entries of {@code block} into {@code buffer} or a larger array, verifies them and returns the array. */
+    byte[] readBlock(int block, int length, byte[] buffer, boolean isScan) {
         long offset = blockIndex.getOffset(block);
-        int length = getBlockLength(block);
         byte[] result =
                 length + Integer.BYTES <= buffer.length ? buffer : new byte[length + length / 8 + Integer.BYTES];
         contents.copyBytes(offset, result, length + Integer.BYTES, isScan);

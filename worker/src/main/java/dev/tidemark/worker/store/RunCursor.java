@@ -198,7 +198,7 @@ final class RunCursor extends Cursor {
             blockLength = run.getBlockLength(newBlock);
             if (blockLength <= MAX_COPIED_BLOCK_BYTES) {
                 mappedBlock = null;
-                value = run.readBlock(newBlock, value, ascendingBlockCount >= MIN_SCAN_BLOCK_COUNT);
+                value = run.readBlock(newBlock, blockLength, value, ascendingBlockCount >= MIN_SCAN_BLOCK_COUNT);
             } else {
                 mapBlock(newBlock);
             }
