@@ -164,7 +164,11 @@ public final class Run {
     public void sync(BooleanSupplier isPaced) throws IOException {
         if (!synced) {
             contents.writeBack(file, isPaced);
-            FileSync.syncPath(file);
+            try {
+                FileSync.syncPath(file);
+            } catch (NoSuchFileException _) {
+                throw new CorruptDataException(file, "the file is missing");
+            }
             synced = true;
         }
     }
