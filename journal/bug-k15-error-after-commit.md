@@ -20,4 +20,4 @@ not read them. A query with a `record` column now fails even if it has no rows.
 
 ## Test
 
-`CommittedResultTest`.
+`CommittedResultTest` and `RandomPipelineTest`. A row whose encoding would take more than a quarter of the heap still needs the pool, and can end in 40003.

@@ -14,7 +14,16 @@ public final class OutcomeErrors {
 
     /** Returns what {@code fenced} means for a client whose pipeline has earlier transactions. */
     public static SqlError createRestFenced(SqlError fenced) {
-        return SqlError.of(SqlState.REST_OF_PIPELINE_FENCED, fenced.message())
+        return createIncomplete(fenced.message());
+    }
+
+    /** Returns what {@code unavailable}, an error of {@link #createResultsUnavailable}, means if it keeps a later write from running. */
+    public static SqlError createRestSkipped(SqlError unavailable) {
+        return createIncomplete(unavailable.message() + ", so the rest of its pipeline could not run");
+    }
+
+    private static SqlError createIncomplete(String message) {
+        return SqlError.of(SqlState.REST_OF_PIPELINE_FENCED, message)
                 .withHint(
                         "tidemark.outcome() tells which transactions of the pipeline committed. Send the others under a new request id.");
     }

@@ -1,14 +1,17 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitSequence {
     private static final int MAX_RESTART_COUNT = 16;
+
+    /** How long the results of a batch that was cancelled or refused may delay its error. */
+    private static final long REPEAT_TIMEOUT_MILLIS = 500;
 
     private final Services services;
     private final TransactionState state;
@@ -79,7 +85,7 @@ final class CommitSequence {
                 }
                 steps.subList(committedCount + live.getStatements().size(), endIndex)
                         .forEach(step -> workspace.add(step.statement()));
-                return new CommitRound(services, state, workspace, listBoundaries(endIndex), null).run();
+                return commitWorkspace(workspace, endIndex, started != null);
             } catch (OverlapCheck.OverlapException e) {
                 overlap = e;
                 clusterSnapshot = services.snapshots().getSnapshot();
@@ -103,17 +109,85 @@ final class CommitSequence {
                 } else if (e.getState() == SqlState.SNAPSHOT_TOO_OLD && mayRestart(started, endIndex)) {
                     clusterSnapshot = services.snapshots().getSnapshot();
                 } else if (isSingleUnit || !isSpecificToStatement(e)) {
-                    return createFailedResult(
-                            e.getError(),
-                            isSingleUnit
-                                            && live.getSucceededCount()
-                                                    < live.getStatements().size()
-                                    ? listRolledBackResults(live)
-                                    : List.of());
+                    return started == null && isSingleUnit && hasFailedStatement(live)
+                            ? answerStatementsBefore(live, e.getError())
+                            : createFailedResult(e.getError(), List.of());
                 } else {
                     endIndex = findShorterRoundEnd(unitEnd, endIndex, live.getSucceededCount());
                 }
             }
+        }
+    }
+
+    /** {@code isStarted} is whether the workspace has read at a snapshot that includes every acknowledged transaction. */
+    private RoundResult commitWorkspace(Workspace workspace, int endIndex, boolean isStarted) {
+        List<Boundary> boundaries = listBoundaries(endIndex);
+        try {
+            return new CommitRound(services, state, workspace, boundaries, null).run();
+        } catch (SqlException e) {
+            // The digest of a failed COPY would wait for data that the client may not send.
+            RoundResult recorded = isSpecificToStatement(e) && !workspace.hasUnreadInput()
+                    ? new RecordedOutcomes(services, state, workspace, boundaries, null).replayAfterFailure()
+                    : null;
+            if (recorded != null) {
+                return recorded;
+            }
+            if (isStarted
+                    && hasFailedStatement(workspace.getLive())
+                    && e.getState() != SqlState.UNDEFINED_TABLE
+                    && e.getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                return createFailedResult(e.getError(), Results.takeSucceeded(workspace.getLive()));
+            }
+            throw e;
+        }
+    }
+
+    private static boolean hasFailedStatement(LiveTransaction live) {
+        return live.getSucceededCount() < live.getStatements().size();
+    }
+
+    /**
+     * Returns the results of the statements before the one that aborted the evaluation of {@code failed} with {@code error}.
+     * They were evaluated at a timestamp that may be stale, so they run again at the latest. If that is not possible, the
+     * error replaces the first result that depends on it.
+     */
+    private RoundResult answerStatementsBefore(LiveTransaction failed, SqlError error) {
+        List<LiveStatement> succeeded = failed.getStatements().subList(0, failed.getSucceededCount());
+        List<StatementResult> constantResults = succeeded.stream()
+                .takeWhile(statement -> !statement.readsTables() && !statement.returnsRows())
+                .map(statement -> new StatementResult(statement.getRowCount(), UpdateCursor.of(List.of())))
+                .toList();
+        int failedIndex = committedCount + succeeded.size();
+        if (constantResults.size() == succeeded.size()
+                || hasInput(committedCount, failedIndex)
+                || error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+            return createFailedResult(error, constantResults);
+        }
+        RoundResult repeated = tryRepeatBefore(failedIndex, error);
+        return repeated == null ? createFailedResult(error, constantResults) : repeated;
+    }
+
+    private @Nullable RoundResult tryRepeatBefore(int failedIndex, SqlError error) {
+        Cancellation original = state.getCancellation();
+        if (original.isCancelled() || error.state().isRetryable()) {
+            Cancellation limited = new Cancellation();
+            services.platform().runInBackground(() -> {
+                services.platform().sleep(TimeUnit.MILLISECONDS.toNanos(REPEAT_TIMEOUT_MILLIS), new Cancellation());
+                limited.cancel(error);
+            });
+            state.setCancellation(limited);
+        }
+        try (Workspace workspace =
+                new Workspace(services, state, services.snapshots().refreshSnapshot(state.getCancellation()), false)) {
+            steps.subList(committedCount, failedIndex).forEach(step -> workspace.add(step.statement()));
+            LiveTransaction live = workspace.getLive();
+            live.evaluateStatements();
+            live.checkStagedKeys();
+            return createFailedResult(error, Results.takeSucceeded(live));
+        } catch (SqlException _) {
+            return null;
+        } finally {
+            state.setCancellation(original);
         }
     }
 
@@ -174,12 +248,6 @@ final class CommitSequence {
             }
         }
         return boundaries;
-    }
-
-    private static List<StatementResult> listRolledBackResults(LiveTransaction live) {
-        return live.getStatements().subList(0, live.getSucceededCount()).stream()
-                .map(statement -> new StatementResult(statement.getRowCount(), UpdateCursor.of(List.of())))
-                .toList();
     }
 
     private static RoundResult createFailedResult(SqlError error, List<StatementResult> results) {

@@ -30,9 +30,6 @@ public final class OutcomeReplay {
     /** For each answered statement that the client has not rolled back, its output index, or -1 if it was undone. */
     private final List<Integer> answeredIndexes = new ArrayList<>();
 
-    /** The error that the client received in place of the result of a committed statement. */
-    private @Nullable SqlError unansweredError;
-
     /** Throws TM003 if the outcome has no signature to compare with, and the retention of the release that wrote it has passed. */
     public OutcomeReplay(Outcome outcome, OutcomeHorizon horizon) {
         this.outcome = outcome;
@@ -69,59 +66,68 @@ public final class OutcomeReplay {
     }
 
     /**
-     * Returns the recorded result of the next statement. After a TM001 the client may roll back to a savepoint and continue,
-     * which repeats the first submission only if that undid the statement too. Otherwise all later calls throw the same error.
+     * Returns the recorded result of the next statement, or null as {@link #replayStatement} does. An undone write whose rows
+     * are missing fails, so that the client rolls it back again.
      */
+    @Nullable
     StatementResult answerStatement(Statement statement, LiveStatement planned) {
-        throwIfUnanswered();
         StatementOutput output = replayStatement(statement, planned);
-        try {
-            return createResult(planned, output);
-        } catch (SqlException e) {
-            if (answeredIndexes.removeLast() >= 0) {
-                unansweredError = e.getError();
-            }
-            throw e;
+        StatementResult result = output == null ? null : createResult(planned, output);
+        if (result != null && result.unavailableError() != null && answeredIndexes.getLast() < 0) {
+            answeredIndexes.removeLast();
+            throw result.unavailableError().toException();
         }
+        return result;
     }
 
-    private void throwIfUnanswered() {
-        if (unansweredError != null) {
-            throw unansweredError.toException();
-        }
-    }
-
-    /** Returns the recorded output of the next statement, or throws the error that it had. */
+    /**
+     * Returns the recorded output of the next statement, or throws the error that it had. Returns null for a query that has
+     * none: an outcome holds only those that were sent together with the commit.
+     */
+    @Nullable
     StatementOutput replayStatement(Statement statement, LiveStatement planned) {
-        while (!planned.isQuery()
-                && outputIndex < outcome.outputs().size()
-                && outcome.outputs().get(outputIndex).isQuery()) {
-            outputIndex++;
+        int index = outputIndex;
+        for (; index < outcome.outputs().size() && outcome.outputs().get(index).isQuery(); index++) {
+            if (isRecordedAt(index, statement, planned)) {
+                return takeOutput(index);
+            }
         }
-        OutcomeSignature signature = outcome.signature();
+        if (planned.isQuery()) {
+            return null;
+        }
+        outputIndex = index;
         OutcomeSignature.UndoneWrite undone = undoneIndex == undoneWrites.size()
                 ? null
                 : takeUndoneWrite(statement.digest().getAsLong());
         if (undone != null) {
             return replayUndoneWrite(undone, planned);
         }
-        if (outputIndex == outcome.outputs().size()
-                || (signature == null
-                        ? !hasSameColumns(planned, outcome.outputs().get(outputIndex))
-                        : !signature.hasDigest(outputIndex, statement.digest().getAsLong()))) {
+        if (index == outcome.outputs().size() || !isRecordedAt(index, statement, planned)) {
             throw createMismatch();
         }
-        answeredIndexes.add(outputIndex);
-        return outcome.outputs().get(outputIndex++);
+        return takeOutput(index);
+    }
+
+    private boolean isRecordedAt(int index, Statement statement, LiveStatement planned) {
+        OutcomeSignature signature = outcome.signature();
+        return signature == null
+                ? hasSameColumns(planned, outcome.outputs().get(index))
+                : signature.hasDigest(index, statement.digest().getAsLong());
+    }
+
+    private StatementOutput takeOutput(int index) {
+        answeredIndexes.add(index);
+        outputIndex = index + 1;
+        return outcome.outputs().get(index);
     }
 
     /** Returns the result that {@code output}, which {@link #replayStatement} returned, stands for. */
     StatementResult createResult(LiveStatement planned, StatementOutput output) {
         if (!hasSameColumns(planned, output)) {
-            throw createUnavailable("the definition of its result columns has changed");
+            return createUnavailable(output, "the definition of its result columns has changed");
         }
         if (planned.returnsRows() && !output.hasAllRows()) {
-            throw createUnavailable("its result rows are not retained");
+            return createUnavailable(output, "its result rows are not retained");
         }
         return Results.create(planned, output);
     }
@@ -136,7 +142,6 @@ public final class OutcomeReplay {
 
     /** Throws unless the answered statements are exactly the writes that took effect. */
     void checkComplete() {
-        throwIfUnanswered();
         if (answeredIndexes.contains(-1)
                 || !outcome.outputs().subList(outputIndex, outcome.outputs().size()).stream()
                         .allMatch(StatementOutput::isQuery)) {
@@ -144,8 +149,9 @@ public final class OutcomeReplay {
         }
     }
 
-    SqlException createUnavailable(String reason) {
-        return OutcomeErrors.createResultsUnavailable(outcome, reason).toException();
+    StatementResult createUnavailable(StatementOutput output, String reason) {
+        return StatementResult.createUnavailable(
+                output.rowCount(), OutcomeErrors.createResultsUnavailable(outcome, reason));
     }
 
     /** A resubmission may leave out writes that were undone, as after an error that does not recur. */

@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class RecordedOutcomes {
     /** At the full target, the tail holds about 0.7 s. */
     private static final long MAX_UNPROBED_ID_AGE_MICROS = 200_000;
+
+    private static final String CONCURRENT_SUBMISSION =
+            "a concurrent submission did that, and its results may differ from those that this session has received";
 
     private final Services services;
     private final TransactionState state;
@@ -99,6 +103,17 @@ final class RecordedOutcomes {
             throw OutcomeErrors.createTooOld(id).toException();
         }
         return null;
+    }
+
+    /** Returns the recorded result as of now, or null. The evaluation of a committed write can fail on that write's own effect. */
+    @Nullable
+    RoundResult replayAfterFailure() {
+        if (requestIds.isEmpty()) {
+            return null;
+        }
+        ClusterSnapshot latest = services.snapshots().refreshSnapshot(state.getCancellation());
+        return replayIfRecorded(
+                new OutcomeReader(state.getSource(), requestIds, latest.timestamp(), latest.outcomeHorizon()));
     }
 
     /** Returns the boundaries for a commit request, with a signature for each request id that can commit in it. */
@@ -220,22 +235,35 @@ final class RecordedOutcomes {
             return List.of(new StatementResult(replay.replayDefinition(definitionDigest), UpdateCursor.of(List.of())));
         }
         replay.skipUndoneWrites();
-        List<LiveStatement> recorded = new ArrayList<>();
-        List<StatementOutput> outputs = new ArrayList<>();
+        Map<Integer, StatementOutput> outputs = new TreeMap<>();
         streamRecordedIndexes(startIndex, boundary).forEach(index -> {
-            recorded.add(live.getStatements().get(index));
-            outputs.add(replay.replayStatement(workspace.getStatement(index), recorded.getLast()));
+            StatementOutput output = replay.replayStatement(
+                    workspace.getStatement(index), live.getStatements().get(index));
+            if (output != null) {
+                outputs.put(index, output);
+            }
         });
         replay.checkComplete();
-        checkSentResults(replay, recorded, outputs);
-        Iterator<StatementOutput> remaining = outputs.iterator();
+        boolean contradictsSentResults = contradictsSentResults(outcome, outputs);
+        if (contradictsSentResults && state.getSentResults().getWrites().isEmpty()) {
+            throw OutcomeErrors.createResultsUnavailable(outcome, CONCURRENT_SUBMISSION)
+                    .toException();
+        }
         List<StatementResult> results = new ArrayList<>();
-        for (LiveStatement statement : live.getStatements().subList(startIndex, boundary.endIndex())) {
-            StatementOutput output = statement.isDiscarded() ? null : remaining.next();
-            results.add(
-                    output == null || isOwnStage
-                            ? CommittedResults.computeResult(() -> Results.takeResult(statement, output))
-                            : replay.createResult(statement, output));
+        for (int index = startIndex; index < boundary.endIndex(); index++) {
+            LiveStatement statement = live.getStatements().get(index);
+            StatementOutput output = outputs.get(index);
+            if (statement.isDiscarded() || isOwnStage) {
+                results.add(CommittedResults.computeResult(() -> Results.takeResult(statement, output)));
+            } else if (output == null) {
+                results.add(RepeatedQuery.createResult(
+                        services, state.getOptions(), workspace.getStatement(index), state.getCancellation()));
+            } else {
+                results.add(
+                        contradictsSentResults
+                                ? replay.createUnavailable(output, CONCURRENT_SUBMISSION)
+                                : replay.createResult(statement, output));
+            }
         }
         return results;
     }
@@ -247,29 +275,28 @@ final class RecordedOutcomes {
     }
 
     /** If another submission committed after this one had sent results, those may show values that are not stored. */
-    private void checkSentResults(OutcomeReplay replay, List<LiveStatement> statements, List<StatementOutput> outputs) {
+    private boolean contradictsSentResults(Outcome outcome, Map<Integer, StatementOutput> outputs) {
         SentResults sent = state.getSentResults();
-        OutcomeSignature.Interaction own =
-                sent.findInteraction(replay.getOutcome().id());
-        OutcomeSignature signature = replay.getOutcome().signature();
+        OutcomeSignature.Interaction own = sent.findInteraction(outcome.id());
+        OutcomeSignature signature = outcome.signature();
         if (own == null
-                || replay.getOutcome().id() instanceof TransactionId.Session
+                || outcome.id() instanceof TransactionId.Session
                 || (signature != null
                         && signature.interaction() != null
                         && signature.interaction().submissionId() == own.submissionId())) {
-            return;
+            return false;
         }
         // An outcome holds too little of an undone write to compare its result.
         boolean differs = sent.hasQueryAfterWrite() || !own.undoneWrites().isEmpty();
-        for (int index = 0; index < sent.getWrites().size(); index++) {
-            long rowCount = sent.getWrites().get(index).rowCount();
-            differs |= rowCount != outputs.get(index).rowCount()
-                    || (rowCount > 0 && statements.get(index).returnsRows());
+        Iterator<Map.Entry<Integer, StatementOutput>> recorded =
+                outputs.entrySet().iterator();
+        for (SentResults.Write write : sent.getWrites()) {
+            Map.Entry<Integer, StatementOutput> output = recorded.next();
+            differs |= write.rowCount() != output.getValue().rowCount()
+                    || (write.rowCount() > 0
+                            && live.getStatements().get(output.getKey()).returnsRows());
         }
-        if (differs) {
-            throw replay.createUnavailable(
-                    "a concurrent submission did that, and its results may differ from those that this session has received");
-        }
+        return differs;
     }
 
     private OutcomeHorizon getHorizon() {

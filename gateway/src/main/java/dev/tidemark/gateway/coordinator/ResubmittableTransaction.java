@@ -69,7 +69,7 @@ final class ResubmittableTransaction implements Transaction {
             replay = findReplay(requestId, cancellation);
         }
         if (replay != null) {
-            StatementResult result = replayStatement(replay, statement, false);
+            StatementResult result = replayStatement(replay, statement, false, cancellation);
             replayedCount++;
             return result;
         }
@@ -109,7 +109,8 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     /** {@code isAborting} is whether the batch is evaluated only to be rolled back, by a last statement that fails to plan. */
-    private StatementResult replayStatement(OutcomeReplay current, Statement statement, boolean isAborting) {
+    private StatementResult replayStatement(
+            OutcomeReplay current, Statement statement, boolean isAborting, Cancellation cancellation) {
         LiveStatement planned;
         try {
             planned = LiveStatement.create(statement.planner().apply(getCatalog()), statement.context(), null);
@@ -119,7 +120,10 @@ final class ResubmittableTransaction implements Transaction {
             }
             planned = LiveStatement.createFailed(e.getError());
         }
-        return current.answerStatement(statement, planned);
+        StatementResult result = current.answerStatement(statement, planned);
+        return result != null
+                ? result
+                : RepeatedQuery.createResult(services, state.getOptions(), statement, cancellation);
     }
 
     @Override
@@ -161,13 +165,21 @@ final class ResubmittableTransaction implements Transaction {
         dropReplayOfUndoneId(id);
         if (replay == null) {
             sent.endTransaction(Objects.requireNonNull(id));
+            if (steps.isEmpty()
+                    && id instanceof TransactionId.Request
+                    && sent.getWrites().isEmpty()) {
+                // A block whose writes all failed needs an outcome too, so that a resubmission of its chain takes the
+                // same path.
+                delegate.lockRows(_ -> List.of(), cancellation);
+            }
             return delegate.commit(steps, lastId, cancellation);
         }
         List<StatementResult> results =
                 new ArrayList<>(Collections.nCopies(replayedCount, new StatementResult(0, UpdateCursor.of(List.of()))));
         try {
             for (Step step : steps.subList(0, endIndex)) {
-                results.add(replayStatement(replay, step.statement(), id instanceof TransactionId.Session));
+                results.add(
+                        replayStatement(replay, step.statement(), id instanceof TransactionId.Session, cancellation));
             }
             replay.checkComplete();
             if (!replay.getOutcome().id().equals(id)) {

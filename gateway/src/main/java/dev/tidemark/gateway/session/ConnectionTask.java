@@ -57,6 +57,7 @@ public final class ConnectionTask implements Runnable {
     private void sendFatalError(MessageWriter writer, @Nullable SqlError error) {
         if (error != null) {
             services.metrics().recordError(error.state());
+            writer.getOutput().stopDiscarding();
             writer.getOutput().takeDeferred();
             writer.writeDiagnostic(MessageWriter.Severity.FATAL, error);
         }

@@ -13,6 +13,9 @@ final class LargeRowEncoder {
     /** The pool must not refuse the rows of a committed transaction. They are encoded one at a time instead. */
     private static final Semaphore WRITE_PERMIT = new Semaphore(1, true);
 
+    /** Larger copies outside the pool could exhaust the heap. */
+    private static final long MAX_UNREFUSED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
     private LargeRowEncoder() {}
 
     /** Returns an encoder that passes its rows to {@code encoder}, which must not block. */
@@ -25,8 +28,9 @@ final class LargeRowEncoder {
             }
             // COPY builds a whole line, and a DataRow one value at a time.
             long copyBytes = action instanceof Action.CopyOut ? 2 * rowBytes : measureLargestValue(row);
+            boolean bypassesPool = mayBeCommitted && copyBytes <= MAX_UNREFUSED_BYTES;
             try (MemoryContext copies = memory.createChild()) {
-                if (mayBeCommitted) {
+                if (bypassesPool) {
                     WRITE_PERMIT.acquireUninterruptibly();
                     copies.addBytes(copyBytes);
                 } else {
@@ -35,7 +39,7 @@ final class LargeRowEncoder {
                 // The copies are counted already.
                 MemoryContext.UNTRACKED.run(() -> encoder.accept(row));
             } finally {
-                if (mayBeCommitted) {
+                if (bypassesPool) {
                     WRITE_PERMIT.release();
                 }
             }

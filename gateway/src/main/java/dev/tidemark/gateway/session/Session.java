@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.session;
 
+import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.admission.MemoryAccount;
@@ -20,6 +21,7 @@ import dev.tidemark.gateway.wire.FrontendMessage.Signal;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.UniqueViolations;
+import org.jspecify.annotations.Nullable;
 
 /** The message loop of an authenticated session. It ends pipelines, and skips the rest of one after an error. */
 final class Session implements AutoCloseable {
@@ -40,6 +42,12 @@ final class Session implements AutoCloseable {
     private final Runnable interruptCheck = this::checkInterrupts;
     private boolean inPipeline;
     private boolean skippingToSync;
+    /** Whether a Flush waits for a deferred error, which is sent once the input that has arrived is handled. */
+    private boolean isFlushPending;
+    /** The error that says that a transaction is committed, if the pipeline is being skipped because of it. */
+    private @Nullable SqlError unavailableError;
+
+    private boolean hasSkippedStatement;
 
     Session(
             GatewayServices services,
@@ -94,6 +102,8 @@ final class Session implements AutoCloseable {
                 message = readMessage();
                 if (!skippingToSync || message == Signal.SYNC || message == Signal.TERMINATE) {
                     handleMessage(message);
+                } else {
+                    hasSkippedStatement |= message instanceof FrontendMessage.Execute || expectsReady(message);
                 }
             } catch (ConnectionClosedException e) {
                 throw e;
@@ -116,6 +126,10 @@ final class Session implements AutoCloseable {
     }
 
     private FrontendMessage awaitRestOfPipeline() {
+        if (isFlushPending) {
+            machine.flushResults();
+            machine.throwDeferredError(false);
+        }
         machine.commitReadDependentWrites();
         activity.stopTimer();
         FrontendMessage message = reader.readMessage(interruptCheck);
@@ -147,6 +161,7 @@ final class Session implements AutoCloseable {
             case Signal.SYNC -> endPipeline();
             case Signal.FLUSH -> {
                 machine.flushResults();
+                isFlushPending = machine.hasDeferredError();
                 writer.getOutput().flush();
             }
             case Signal.TERMINATE -> throw new ConnectionClosedException();
@@ -163,6 +178,9 @@ final class Session implements AutoCloseable {
             if (!machine.isInTransactionBlock()) {
                 settings.checkLocalRequestIdUsed();
             }
+        } else if (unavailableError != null && hasSkippedStatement) {
+            // The client sent these statements before it had read that error, and must not take them for committed.
+            writer.writeDiagnostic(MessageWriter.Severity.ERROR, OutcomeErrors.createRestSkipped(unavailableError));
         }
         sendReadyForQuery();
     }
@@ -180,6 +198,9 @@ final class Session implements AutoCloseable {
         services.metrics().recordError(error.state());
         writer.writeDiagnostic(MessageWriter.Severity.ERROR, error);
         skippingToSync = true;
+        isFlushPending = false;
+        hasSkippedStatement = false;
+        unavailableError = error.state() == SqlState.REQUEST_RESULTS_UNAVAILABLE ? error : null;
         if (endsPipeline) {
             sendReadyForQuery();
         } else if (!reader.isSyncNext()) {

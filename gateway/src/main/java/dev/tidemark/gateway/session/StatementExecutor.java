@@ -227,6 +227,7 @@ final class StatementExecutor {
     private void executeCopyIn(
             Portal portal, Action.CopyIn copy, StatementContext context, Position position, ResultReceiver receiver) {
         machine.flushResults();
+        machine.throwDeferredError(true);
         CopyReader format = CopyReader.create(
                 copy.options(),
                 copy.tableName(),
@@ -262,6 +263,7 @@ final class StatementExecutor {
     private StatementResult openSubscription(
             CompiledStatement compiled, Action.Subscribe subscribe, StatementContext context) {
         machine.flushResults();
+        machine.throwDeferredError(true);
         Subscription.Request request = new Subscription.Request(
                 subscribe.plan(),
                 subscribe.catalog(),

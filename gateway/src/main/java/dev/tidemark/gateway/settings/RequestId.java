@@ -57,6 +57,10 @@ final class RequestId {
         return !isWrite || repeatedText == null;
     }
 
+    boolean hasCommitted() {
+        return committedCount > 0;
+    }
+
     void countCommit() {
         committedCount++;
     }

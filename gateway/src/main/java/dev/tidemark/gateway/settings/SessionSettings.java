@@ -181,6 +181,11 @@ public final class SessionSettings {
         return requestId == null ? null : requestId.getId(index);
     }
 
+    /** Returns whether an earlier transaction of the pipeline or chain has committed under the request id. */
+    public boolean hasCommittedRequest() {
+        return requestId != null && requestId.hasCommitted();
+    }
+
     /** Records that a transaction has committed at {@code timestamp}, under the next request id if there is one. */
     public void recordCommit(long timestamp) {
         if (requestId != null) {

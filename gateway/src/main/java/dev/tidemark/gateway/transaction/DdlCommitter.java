@@ -57,7 +57,9 @@ public final class DdlCommitter {
             boolean completesStatement,
             Cancellation cancellation) {
         resources.activity().setPhase(SessionActivity.Phase.COMMITTING, null);
-        TransactionId id = completesStatement && requestId != null ? requestId : runner.allocateSessionTransactionId();
+        TransactionId id = !completesStatement
+                ? runner.allocateInternalTransactionId()
+                : requestId != null ? requestId : runner.allocateSessionTransactionId();
         CommitReport report = resources.coordinator().changeCatalog(catalog, writes, id, digest, cancellation);
         if (report == null) {
             return null;

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.transaction;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.Cursors;
@@ -39,6 +40,7 @@ final class OpenTransaction {
     private boolean locking;
     private boolean hasOnlyPointAccess = true;
     private long bufferedBytes;
+    private @Nullable SqlError fatalError;
     private int referenceCount = 1;
 
     OpenTransaction(SessionResources resources, @Nullable Long asOfTimestamp, boolean singleQuery) {
@@ -60,6 +62,17 @@ final class OpenTransaction {
     /** Returns whether a write was evaluated, even if it failed or was undone. */
     boolean hasAttemptedWrite() {
         return writeAttempted;
+    }
+
+    /** Makes all further writes and the commit fail with {@code error}, whatever is rolled back to a savepoint. */
+    void fail(SqlError error) {
+        fatalError = error;
+    }
+
+    private void throwIfFailed() {
+        if (fatalError != null) {
+            throw fatalError.toException();
+        }
     }
 
     void enableAtomicMode() {
@@ -119,6 +132,7 @@ final class OpenTransaction {
 
     /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
     StatementResult bufferWrite(Statement statement, long statementBytes) {
+        throwIfFailed();
         writeAttempted = true;
         recordAccess(statement);
         StatementResult result = runAdmitted(Phase.BUFFERING, selectWritePool(statement), () -> {
@@ -144,6 +158,7 @@ final class OpenTransaction {
     }
 
     CommitReport commit(List<Step> steps, TransactionId lastId) {
+        throwIfFailed();
         steps.forEach(step -> recordAccess(step.statement()));
         CapacityPool pool =
                 selectWritePool(steps.isEmpty() ? null : steps.getLast().statement());
@@ -204,7 +219,8 @@ final class OpenTransaction {
     /** Keeps the transaction open until the rows of {@code result} are closed. */
     private StatementResult retainResult(StatementResult result) {
         referenceCount++;
-        return new StatementResult(result.rowCount(), Cursors.withCloseAction(result.rows(), this::release));
+        return new StatementResult(
+                result.rowCount(), Cursors.withCloseAction(result.rows(), this::release), result.unavailableError());
     }
 
     private Cancellation getCancellation() {

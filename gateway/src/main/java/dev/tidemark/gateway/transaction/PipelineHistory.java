@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayList;
@@ -65,9 +64,7 @@ final class PipelineHistory {
         String committed = entries.stream().map(Entry::describe).collect(Collectors.joining(", "));
         String rest =
                 error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN ? "outcome unknown" : "rolled back or skipped";
-        // The code of a fence would tell a driver that nothing was written under the pipeline's id.
-        SqlError reported = error.state() == SqlState.REQUEST_FENCED ? OutcomeErrors.createRestFenced(error) : error;
-        return reported.withMessage("%s (committed earlier in this pipeline: %s; %s: statement %d and all later ones)"
+        return error.withMessage("%s (committed earlier in this pipeline: %s; %s: statement %d and all later ones)"
                 .formatted(error.message(), committed, rest, firstOpenNumber));
     }
 

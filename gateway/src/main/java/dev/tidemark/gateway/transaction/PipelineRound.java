@@ -164,6 +164,28 @@ final class PipelineRound {
                 && error.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
     }
 
+    /** Returns the error that replaces the results of the buffered writes, which another submission has committed, or null. */
+    @Nullable
+    SqlError findUnavailableBufferedResult() {
+        return findUnavailableResult(0, Math.min(bufferedCount, report.results().size()));
+    }
+
+    /** Returns the error that replaces the result of the committed statement at {@code index}, or null. */
+    @Nullable
+    SqlError findUnavailableResult(int index) {
+        return findUnavailableResult(
+                index == 0 ? bufferedCount : resultIndexes[index - 1] + 1, resultIndexes[index] + 1);
+    }
+
+    private @Nullable SqlError findUnavailableResult(int startIndex, int endIndex) {
+        for (StatementResult result : report.results().subList(startIndex, endIndex)) {
+            if (result.unavailableError() != null) {
+                return result.unavailableError();
+            }
+        }
+        return null;
+    }
+
     void sendResult(int index) {
         ResultReceiver receiver = statements.get(index).receiver();
         StatementResult result = report.results().get(resultIndexes[index]);

@@ -17,6 +17,7 @@ final class StatementQueue {
 
     private final OutputBuffer output;
     private final MemoryAccount memory;
+    private final DeferredError deferredError;
     private final List<QueuedStatement> statements = new ArrayList<>();
     private long retainedBytes;
     private int writeCount;
@@ -24,7 +25,8 @@ final class StatementQueue {
     /** The length of the prefix that ends with the last read-dependent write. */
     private int readDependentPrefixLength;
 
-    StatementQueue(OutputBuffer output, MemoryAccount memory) {
+    StatementQueue(OutputBuffer output, MemoryAccount memory, DeferredError deferredError) {
+        this.deferredError = deferredError;
         this.output = output;
         this.memory = memory;
     }
@@ -54,6 +56,8 @@ final class StatementQueue {
             memory.reserveBytes(STATEMENT_OVERHEAD_BYTES);
             retainedBytes += STATEMENT_OVERHEAD_BYTES;
             statements.getLast().undoActions().add(action);
+        } else if (deferredError.isPresent()) {
+            deferredError.addUndoAction(action);
         }
     }
 
@@ -92,6 +96,9 @@ final class StatementQueue {
                 output.writeBytes(statements.get(index).precedingOutput());
                 answerer.accept(index);
                 output.flushIfFull();
+                if (deferredError.isPresent()) {
+                    statements.get(index).undoActions().forEach(deferredError::addUndoAction);
+                }
             }
         } catch (RuntimeException e) {
             statements

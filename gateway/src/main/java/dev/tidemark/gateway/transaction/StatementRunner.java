@@ -25,7 +25,11 @@ final class StatementRunner {
     private final SessionResources resources;
     private final StatementQueue queue;
     private final PipelineHistory history;
+    private final DeferredError deferredError;
     private @Nullable OpenTransaction transaction;
+    /** The last transaction in which a buffered write turned out to be committed, without its results. */
+    private @Nullable OpenTransaction unansweredTransaction;
+
     private long sessionTransactionCount;
     private boolean commitEnded;
 
@@ -40,7 +44,9 @@ final class StatementRunner {
         ROLLBACK
     }
 
-    StatementRunner(SessionResources resources, StatementQueue queue, PipelineHistory history) {
+    StatementRunner(
+            SessionResources resources, StatementQueue queue, PipelineHistory history, DeferredError deferredError) {
+        this.deferredError = deferredError;
         this.resources = resources;
         this.queue = queue;
         this.history = history;
@@ -61,6 +67,16 @@ final class StatementRunner {
 
     boolean hasLockingRead() {
         return transaction != null && transaction.hasLockingRead();
+    }
+
+    /** Returns whether the open transaction repeats a committed one, and could not return one of its results. */
+    boolean isTransactionUnanswered() {
+        return transaction != null && transaction == unansweredTransaction;
+    }
+
+    /** Makes the open transaction fail for good, because its client receives {@code error} for a write that is committed. */
+    void failTransaction(SqlError error) {
+        getTransaction().fail(error);
     }
 
     /** Returns whether the last round reached its commit, as opposed to failing in one of its statements. */
@@ -107,12 +123,14 @@ final class StatementRunner {
                 getTransaction().bufferWrite(part, 0).rows().close();
             }
             Statement statement = queued.parts().getLast();
-            queued.receiver()
-                    .receiveResult(
-                            queued.kind() == StatementKind.QUERY
-                                    ? runQuery(statement)
-                                    : getTransaction().bufferWrite(statement, queued.getBufferedBytes()),
-                            null);
+            StatementResult result = queued.kind() == StatementKind.QUERY
+                    ? runQuery(statement)
+                    : getTransaction().bufferWrite(statement, queued.getBufferedBytes());
+            if (result.unavailableError() != null) {
+                unansweredTransaction = transaction;
+                deferredError.start(result.unavailableError());
+            }
+            queued.receiver().receiveResult(result, null);
         });
     }
 
@@ -154,6 +172,7 @@ final class StatementRunner {
         SqlError error = round.getError();
         List<QueuedStatement> statements = queue.getPrefix(count);
         int[] sentCount = {0};
+        SqlError bufferedError = round.findUnavailableBufferedResult();
         try {
             queue.answerPrefix(count, index -> {
                 sendCommitNotices(notices, statements.get(index).number());
@@ -161,6 +180,7 @@ final class StatementRunner {
                         && (!round.hasResult(index) || (index == count - 1 && ending == Ending.IMPLICIT_COMMIT))) {
                     throw error.toException();
                 }
+                deferError(bufferedError != null ? bufferedError : round.findUnavailableResult(index));
                 if (round.hasCommittedBlindWrites(index)) {
                     resources.sendNotice(Severity.WARNING, BLIND_WRITES_COMMITTED);
                 }
@@ -173,6 +193,13 @@ final class StatementRunner {
         sendCommitNotices(notices, Integer.MAX_VALUE);
         if (error != null) {
             throw error.toException();
+        }
+        deferError(bufferedError);
+    }
+
+    private void deferError(@Nullable SqlError error) {
+        if (error != null) {
+            deferredError.start(error);
         }
     }
 
@@ -213,6 +240,11 @@ final class StatementRunner {
         return new TransactionId.Session(resources.activity().getSessionId(), ++sessionTransactionCount);
     }
 
+    /** Returns an id for a step that only prepares or undoes a statement, and that no look-up of the session must list. */
+    TransactionId allocateInternalTransactionId() {
+        return new TransactionId.Session("step:" + resources.activity().getSessionId(), ++sessionTransactionCount);
+    }
+
     void rollBackTo(int bufferedCount) {
         if (bufferedCount < getBufferedCount()) {
             getTransaction().rollBackTo(bufferedCount);
@@ -222,6 +254,7 @@ final class StatementRunner {
     /** Discards the buffered writes and the snapshot. */
     void closeTransaction() {
         commitEnded = false;
+        unansweredTransaction = null;
         if (transaction != null) {
             transaction.release();
             transaction = null;

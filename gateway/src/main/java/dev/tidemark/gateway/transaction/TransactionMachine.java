@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -50,6 +51,7 @@ public final class TransactionMachine {
     private final SessionSettings settings;
     private final StatementQueue queue;
     private final StatementRunner runner;
+    private final DeferredError deferredError;
     private final PipelineHistory history = new PipelineHistory();
     private final Savepoints savepoints = new Savepoints();
     private State state = State.SPLIT;
@@ -74,8 +76,9 @@ public final class TransactionMachine {
     public TransactionMachine(SessionResources resources) {
         this.resources = resources;
         this.settings = resources.settings();
-        this.queue = new StatementQueue(resources.writer().getOutput(), resources.memory());
-        this.runner = new StatementRunner(resources, queue, history);
+        this.deferredError = new DeferredError(resources.writer().getOutput(), resources.memory());
+        this.queue = new StatementQueue(resources.writer().getOutput(), resources.memory(), deferredError);
+        this.runner = new StatementRunner(resources, queue, history, deferredError);
     }
 
     /** Returns the transaction status of ReadyForQuery. */
@@ -219,6 +222,25 @@ public final class TransactionMachine {
         } else {
             commitTransaction(Ending.IMPLICIT_COMMIT);
         }
+        throwDeferredError(false);
+    }
+
+    /** Returns whether responses are being discarded until {@link #throwDeferredError} reports why. */
+    public boolean hasDeferredError() {
+        return deferredError.isPresent();
+    }
+
+    /**
+     * Throws the {@link DeferredError}, if there is one, because the client needs a response now. The queue must be answered.
+     *
+     * @param skipsStatement whether the current statement does not run because of that
+     */
+    public void throwDeferredError(boolean skipsStatement) {
+        SqlError error = deferredError.getError();
+        if (error != null) {
+            boolean undoesWrite = getPosition().hasUncommittedWrite() && !runner.isTransactionUnanswered();
+            throw (skipsStatement || undoesWrite ? OutcomeErrors.createRestSkipped(error) : error).toException();
+        }
     }
 
     /** Forgets the pipeline, once it has been answered. */
@@ -324,7 +346,12 @@ public final class TransactionMachine {
 
     public void releaseSavepoint(String name) {
         requireTransactionBlock("RELEASE SAVEPOINT");
-        savepoints.release(name);
+        if (deferredError.isPresent() && runner.isTransactionUnanswered()) {
+            // If the block is still open at the error, the client takes this statement for skipped.
+            savepoints.truncateAfter(name);
+        } else {
+            savepoints.release(name);
+        }
     }
 
     /** Returns the number of the savepoint. */
@@ -357,7 +384,16 @@ public final class TransactionMachine {
         } catch (SqlException earlier) {
             firstError = earlier.getError();
         }
-        SqlError annotated = history.annotateError(firstError);
+        SqlError deferred = deferredError.getError();
+        if (deferred != null && runner.isTransactionUnanswered()) {
+            runner.failTransaction(deferred);
+        }
+        deferredError.finish();
+        if (firstError.state() == SqlState.REQUEST_FENCED && (history.hasCommit() || settings.hasCommittedRequest())) {
+            // The code of a fence would tell a driver that nothing was written under the id.
+            firstError = OutcomeErrors.createRestFenced(firstError);
+        }
+        SqlError annotated = firstError.equals(deferred) ? firstError : history.annotateError(firstError);
         if (!isInTransactionBlock()) {
             rollBackTransaction();
             settings.failPipeline(annotated.equals(MessageWriter.RESULT_TYPE_CHANGED));
@@ -412,6 +448,7 @@ public final class TransactionMachine {
         return queue.hasWrites()
                 || runner.getBufferedCount() > 0
                 || runner.hasLockingRead()
+                || runner.isTransactionUnanswered()
                 || (atomic && runner.hasAttemptedWrite());
     }
 

@@ -31,6 +31,7 @@ public final class OutputBuffer {
     private int messageStart;
     private int completeBytes;
     private int deferredStart = NOT_DEFERRING;
+    private boolean discarding;
 
     public OutputBuffer(FrontendConnection connection) {
         this.connection = connection;
@@ -83,6 +84,21 @@ public final class OutputBuffer {
         return deferred;
     }
 
+    /** Sends the output, which must not be deferred, and drops all further output until {@link #stopDiscarding}. */
+    public void startDiscarding() {
+        Preconditions.checkState(deferredStart == NOT_DEFERRING, "deferred output cannot be sent");
+        sendBuffer();
+        discarding = true;
+    }
+
+    public void stopDiscarding() {
+        if (discarding) {
+            takeDeferred();
+            sendBuffer();
+            discarding = false;
+        }
+    }
+
     /** Sends the output if there is much of it, and then blocks until the client has caught up. */
     public void flushIfFull() {
         flushIfFull(NEVER_CANCELLED);
@@ -122,7 +138,11 @@ public final class OutputBuffer {
 
     private void sendBuffer() {
         if (buffer != null) {
-            connection.send(buffer.writerIndex(completeBytes));
+            if (discarding) {
+                buffer.release();
+            } else {
+                connection.send(buffer.writerIndex(completeBytes));
+            }
             buffer = null;
             completeBytes = 0;
         }

@@ -399,12 +399,15 @@ final class SimulatedClient {
                 && first.statistics().stagedChunkCount() == 0) {
             try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
                 CommitReport second = transaction.commit(steps, id, new Cancellation());
-                if (second.error() == null) {
+                SqlError error = second.error() != null
+                        ? second.error()
+                        : second.results().getFirst().unavailableError();
+                if (error == null) {
                     assertThat(second.timestamps()).isEqualTo(first.timestamps());
                     assertThat(collectRows(second.results().getFirst()))
                             .containsExactlyInAnyOrderElementsOf(firstResults.getFirst());
                 } else {
-                    assertThat(second.error().message())
+                    assertThat(error.message())
                             .contains("is already committed at timestamp "
                                     + first.timestamps().getFirst());
                 }

@@ -1,0 +1,117 @@
+package dev.tidemark.systemtests.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.gateway.WireClient;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Resubmissions that are incomplete, chained or framed differently, and what a look-up says about them. */
+class ResubmissionTest extends ProtocolFixture {
+    /** No outcome retains its row. */
+    private static final String LARGE_INCREMENT = INCREMENT + " RETURNING repeat('x', 1100000)";
+
+    private static final String ATOMIC_MODE = "SET tidemark.pipeline_mode = atomic";
+
+    private String id;
+    private String setId;
+
+    @BeforeEach
+    void createId() {
+        id = UUID.randomUUID().toString();
+        setId = "SET LOCAL tidemark.request_id = '" + id + "'";
+    }
+
+    @Test
+    void runsRestOfPipelineBeforeReportingMissingRows() {
+        client.runPipeline(setId, LARGE_INCREMENT);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.addStatements(setId, LARGE_INCREMENT).addParse("skipped", "SELECT 1");
+            assertThat(client.runPipeline(formatInsert(1), "SELECT v FROM t", INCREMENT))
+                    .isEqualTo("C(SET) E(TM001) Z(I)");
+            assertThat(readTable()).isEqualTo("0=2 1=0");
+        }
+    }
+
+    @Test
+    void reportsFailureOfRestInsteadOfMissingRows() {
+        client.runPipeline(setId, LARGE_INCREMENT);
+        assertThat(client.runPipeline(setId, LARGE_INCREMENT, formatInsert(0))).isEqualTo("C(SET) E(23505) Z(I)");
+        assertThat(client.getLastMessage()).contains("committed earlier in this pipeline: statement 2 at");
+    }
+
+    @Test
+    void tellsClientThatWaitsAtFlushWhatDidNotRun() {
+        client.runPipeline(setId, LARGE_INCREMENT);
+        assertThat(client.addStatements(setId, LARGE_INCREMENT).addMessage('H').readUntil('E'))
+                .endsWith("E(TM001)");
+        assertThat(client.runPipeline(INCREMENT)).isEqualTo("E(TM004) Z(I)");
+        assertThat(client.runPipeline(setId, LARGE_INCREMENT, "BEGIN", formatInsert(1)))
+                .isEqualTo("C(SET) E(TM004) Z(E)");
+        assertThat(readTable()).isEqualTo("0=1");
+    }
+
+    @Test
+    void answersQueryThatFirstSubmissionSentSeparately() {
+        client.runQuery(ATOMIC_MODE);
+        List<String> block = List.of("BEGIN", setId, INCREMENT, "SELECT v FROM t", "COMMIT");
+        block.forEach(client::runQuery);
+        assertThat(client.runQuery(String.join(";", block))).endsWith("C(UPDATE 1) T D(1) C(SELECT 1) C(COMMIT) Z(I)");
+        assertThat(readTable()).isEqualTo("0=1");
+    }
+
+    @Test
+    void replaysWriteWhoseSecondEvaluationFails() {
+        client.runQuery("CREATE TABLE documents (id int PRIMARY KEY, body text); INSERT INTO documents VALUES (1, '')");
+        for (WireClient session : List.of(client, observer)) {
+            assertThat(session.runPipeline(
+                            setId, "UPDATE documents SET body = body || repeat('x', 2500000) WHERE id = 1"))
+                    .isEqualTo("C(SET) C(UPDATE 1) Z(I)");
+        }
+    }
+
+    @Test
+    void recordsChainedBlockWhoseOnlyWriteFailed() {
+        for (WireClient session : List.of(client, observer)) {
+            session.runQuery(ATOMIC_MODE + "; BEGIN;" + setId + "; SAVEPOINT a");
+            assertThat(session.runQuery("INSERT INTO t VALUES (1, NULL)")).isEqualTo("E(23502) Z(E)");
+            assertThat(session.runQuery("ROLLBACK TO a; COMMIT AND CHAIN;" + INCREMENT + "; COMMIT"))
+                    .doesNotContain("E(");
+        }
+        assertThat(observer.queryRow("SELECT status, row_counts FROM tidemark.outcome('" + id + "')"))
+                .isEqualTo("committed,{0,1}");
+        assertThat(readTable()).isEqualTo("0=1");
+    }
+
+    @Test
+    void tellsFencedBlockOfChainFromFencedRequest() {
+        client.runQuery("BEGIN;" + setId + ";" + formatInsert(1) + "; COMMIT AND CHAIN");
+        observer.runQuery("SELECT * FROM tidemark.outcome('" + id + "')");
+        assertThat(client.runQuery(formatInsert(2))).isEqualTo("E(TM004) Z(E)");
+    }
+
+    @Test
+    void listsOnlyCompletedDefinitionsOfSession() {
+        client.runQuery(formatInsert(1));
+        assertThat(client.runQuery("CREATE UNIQUE INDEX ON t (v)")).isEqualTo("E(23505) Z(I)");
+        client.runQuery("CREATE TABLE copied AS SELECT * FROM t");
+        assertThat(observer.queryRow("SELECT array_agg(row_count ORDER BY sequence) FROM tidemark.session_outcomes('"
+                        + client.getParameter("tidemark.session_id") + "')"))
+                .isEqualTo("{1,2}");
+    }
+
+    @Test
+    void returnsRowsOfStatementsBeforeAbortedOne() {
+        client.runQuery(ATOMIC_MODE);
+        String oversized = "INSERT INTO notes SELECT repeat('x', 5000000 + id::int) FROM t";
+        client.runQuery("CREATE TABLE notes (body text)");
+        String expected = "D(1) C(SELECT 1) D(1) C(UPDATE 1) E(54000)";
+        assertThat(client.runPipeline("SELECT count(*) FROM t", INCREMENT + " RETURNING v", oversized))
+                .startsWith(expected);
+        client.runQuery("BEGIN;" + formatInsert(1) + "; DELETE FROM t WHERE id = 1");
+        assertThat(client.runPipeline("UPDATE t SET v = v RETURNING v + 1", oversized, "COMMIT"))
+                .isEqualTo("D(1) C(UPDATE 1) E(54000) Z(E)");
+    }
+}
