@@ -24,6 +24,15 @@ public record SqlError(
         return new SqlError(state, message, null, null, null, null, 0, null, null);
     }
 
+    /** Returns the error that a client receives for {@code failure}. */
+    public static SqlError fromFailure(Throwable failure) {
+        return switch (failure) {
+            case SqlException exception when exception.getState() != SqlState.INTERNAL_ERROR -> exception.getError();
+            case StackOverflowError _ -> of(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+            default -> of(SqlState.INTERNAL_ERROR, "internal error: " + failure);
+        };
+    }
+
     public SqlError withMessage(String text) {
         return new SqlError(state, text, detail, hint, context, constraintName, position, tableName, columnName);
     }

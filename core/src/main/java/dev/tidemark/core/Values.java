@@ -8,10 +8,17 @@ import org.jspecify.annotations.Nullable;
 public final class Values {
     private Values() {}
 
-    /** Compares two values of the same type. NULL sorts last, and NaN after every other number. */
+    /**
+     * Compares two values of the same type. NULL sorts last, and NaN after every other number.
+     *
+     * @throws SqlException 42804 for values of different types, which the fields of two records can be
+     */
     public static int compare(@Nullable Object left, @Nullable Object right) {
         if (left == null || right == null) {
             return Boolean.compare(left == null, right == null);
+        }
+        if (left.getClass() != right.getClass() && !(isText(left) && isText(right))) {
+            throw new SqlException(SqlState.DATATYPE_MISMATCH, "cannot compare dissimilar column types");
         }
         return switch (left) {
             case Long value -> Long.compare(value, (Long) right);
@@ -24,6 +31,10 @@ public final class Values {
             case Row value -> Arrays.compare(value.getValues(), ((Row) right).getValues(), Values::compare);
             default -> KeyCodec.encode(left).compareTo(KeyCodec.encode(right));
         };
+    }
+
+    private static boolean isText(Object value) {
+        return value instanceof String || value instanceof PaddedText;
     }
 
     private static int compareCodePoints(String left, String right) {

@@ -69,6 +69,21 @@ final class ColumnIndex {
             oldestEntry = nextEntry;
             firstSequence = minSequence;
         }
+        try {
+            addChanges(added);
+        } catch (RuntimeException | StackOverflowError e) {
+            // An index that lacks some of the changes would hide conflicts.
+            firstSequence = Long.MAX_VALUE;
+            throw e;
+        }
+        lastSequence = ring.getNewestSequence();
+        if (firstSequence > minSequence) {
+            throw new TooLargeException();
+        }
+    }
+
+    /** {@code added} holds the sequences of the changes, newest first. */
+    private void addChanges(LongArrayList added) {
         // Hashing comes first, so that the cache misses of consecutive buckets overlap.
         int count = 0;
         for (int index = added.size() - 1; index >= 0; index--) {
@@ -79,10 +94,6 @@ final class ColumnIndex {
                 }
                 count = 0;
             }
-        }
-        lastSequence = ring.getNewestSequence();
-        if (firstSequence > minSequence) {
-            throw new TooLargeException();
         }
     }
 

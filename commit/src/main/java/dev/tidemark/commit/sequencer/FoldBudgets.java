@@ -1,11 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.protocol.CommitRequest;
-import dev.tidemark.core.Row;
 import dev.tidemark.core.WorkBudget;
-import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.dataflow.source.RowSelector;
-import java.util.function.Predicate;
 
 /**
  * The work that one commit request may cause on the sequencer's thread. A request that exceeds either budget gets a mismatch.
@@ -34,7 +30,6 @@ record FoldBudgets(WorkBudget scan, WorkBudget evaluation) {
     private static final int EVALUATION_STEPS_PER_STATEMENT = 128;
 
     private static final int STEPS_PER_EVALUATED_ROW = 16;
-    private static final int RESERVED_FILTER_STEPS = 256;
 
     static FoldBudgets create(CommitRequest request) {
         long statementCount = request.statements().size();
@@ -45,19 +40,6 @@ record FoldBudgets(WorkBudget scan, WorkBudget evaluation) {
 
     static WorkBudget createScanBudget(CommitRequest request) {
         return new WorkBudget(request.reservation() == null ? SCAN_STEPS : RETRY_SCAN_STEPS);
-    }
-
-    /** Returns a test for the rows that a reservation of {@code spec} defers: those that it selects, or cannot reject cheaply. */
-    static Predicate<Row> compileReservedRead(ReadSpec spec) {
-        RowSelector selector = new WorkBudget(RESERVED_FILTER_STEPS).run(() -> RowSelector.compile(spec));
-        return row -> {
-            try {
-                return spec.condition().matches(row)
-                        && new WorkBudget(RESERVED_FILTER_STEPS).run(() -> selector.matchesFilter(row));
-            } catch (WorkBudget.ExhaustedException _) {
-                return true;
-            }
-        };
     }
 
     long getChargedSteps() {

@@ -114,7 +114,11 @@ final class FoldEvaluator {
 
     /** Keeps the refill of a queue head that {@code request} may carry. */
     void addRefill(CommitRequest request, Catalog catalog) {
-        heads.addRefill(request, catalog);
+        try {
+            heads.addRefill(request, catalog);
+        } catch (RuntimeException | StackOverflowError e) {
+            LOGGER.warn("cannot keep the queue head of a commit request", e);
+        }
     }
 
     /** Returns whether the hashes of the reads of {@code request} alone show that it is valid at the end of the tail. */
@@ -124,7 +128,8 @@ final class FoldEvaluator {
             return reads.live().isEmpty()
                     && reads.validated().isEmpty()
                     && !mayHaveChanged(request, FoldBudgets.createScanBudget(request));
-        } catch (TooLargeException | WorkBudget.ExhaustedException _) {
+        } catch (RuntimeException | StackOverflowError _) {
+            // The request is then folded, which reports an unexpected failure.
             return false;
         }
     }
@@ -161,10 +166,10 @@ final class FoldEvaluator {
         }
     }
 
-    /** Returns whether {@code request} depends on changes that the tail does not hold, such as those of a staged commit. */
-    boolean isFarBehind(CommitRequest request, Catalog catalog) {
-        return request.reads().listDependencies().stream()
-                .anyMatch(spec -> tail.lacksChanges(spec, catalog.getTable(spec.tableId()), request.readTimestamp()));
+    /** Returns whether {@code reads} depend on changes that the tail does not hold, such as those of a staged commit. */
+    boolean isFarBehind(List<ReadSpec> reads, long readTimestamp, Catalog catalog) {
+        return reads.stream()
+                .anyMatch(spec -> tail.lacksChanges(spec, catalog.getTable(spec.tableId()), readTimestamp));
     }
 
     private boolean hasConflict(List<ReadSpec> specs, CommitRequest request, Catalog catalog, FoldBudgets budgets) {

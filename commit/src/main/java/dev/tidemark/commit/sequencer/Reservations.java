@@ -10,7 +10,6 @@ import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.QueueHead;
-import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.ArrayList;
@@ -25,7 +24,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -251,7 +249,7 @@ final class Reservations {
         private final long grantMicros;
         private final long expiryMicros;
         private final int handOverCount;
-        private final Map<Integer, Predicate<Row>> selectorsByTable = new HashMap<>();
+        private final Map<Integer, ReservedReads> selectorsByTable = new HashMap<>();
         private final Set<Integer> wideTableIds = new TreeSet<>();
         private final List<PendingCommit> waiters = new ArrayList<>(0);
         private final @Nullable ReadSpec headHint;
@@ -267,11 +265,19 @@ final class Reservations {
                     ? null
                     : request.reads().head().hint();
             expiryMicros = nowMicros + Math.min(terms.timeoutMicros(), MAX_TIMEOUT_MICROS);
-            for (ReadSpec spec : request.reads().listDependencies()) {
-                selectorsByTable.merge(spec.tableId(), FoldBudgets.compileReservedRead(spec), Predicate::or);
-                if (!(spec.condition() instanceof KeyCondition.Equal) && !isQueueHead(spec, request)) {
-                    wideTableIds.add(spec.tableId());
-                }
+            request.reads().listDependencies().stream()
+                    .collect(Collectors.groupingBy(ReadSpec::tableId))
+                    .forEach((tableId, specs) -> addReads(tableId, specs, request));
+        }
+
+        private void addReads(int tableId, List<ReadSpec> specs, CommitRequest request) {
+            ReservedReads reads = ReservedReads.compileReads(specs);
+            selectorsByTable.put(tableId, reads);
+            if (reads.coversWholeTable()
+                    || specs.stream()
+                            .anyMatch(spec ->
+                                    !(spec.condition() instanceof KeyCondition.Equal) && !isQueueHead(spec, request))) {
+                wideTableIds.add(tableId);
             }
         }
 
@@ -296,11 +302,11 @@ final class Reservations {
         }
 
         private boolean covers(TableChanges changes) {
-            Predicate<Row> selector = selectorsByTable.get(changes.tableId());
+            ReservedReads selector = selectorsByTable.get(changes.tableId());
             return selector != null
                     && changes.changes().stream()
-                            .anyMatch(change -> (change.oldRow() != null && selector.test(change.oldRow()))
-                                    || (change.newRow() != null && selector.test(change.newRow())));
+                            .anyMatch(change -> (change.oldRow() != null && selector.coversRow(change.oldRow()))
+                                    || (change.newRow() != null && selector.coversRow(change.newRow())));
         }
     }
 }

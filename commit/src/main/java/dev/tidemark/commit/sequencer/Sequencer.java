@@ -19,6 +19,8 @@ import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -328,11 +330,17 @@ public final class Sequencer {
     private @Nullable SequencerResponse handleMismatch(PendingCommit pending, boolean isResumed) {
         CommitRequest request = pending.request();
         CommitRequest.ReservationRequest terms = request.reservation();
-        if (terms == null
-                || terms.timeoutMicros() == 0
-                || (!terms.evenIfFarBehind()
-                        && foldEvaluator.isFarBehind(
-                                request, entryWriter.getState().catalog()))) {
+        if (terms == null || terms.timeoutMicros() == 0) {
+            return createMismatch(false, 0);
+        }
+        Catalog catalog = entryWriter.getState().catalog();
+        List<ReadSpec> reads = request.reads().listDependencies();
+        if (!reads.stream().allMatch(spec -> catalog.tables().containsKey(spec.tableId()))) {
+            return createRefusal(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: a table that the transaction read was dropped");
+        }
+        if (!terms.evenIfFarBehind() && foldEvaluator.isFarBehind(reads, request.readTimestamp(), catalog)) {
             return createMismatch(false, 0);
         }
         // The refill of another request can make one with a queue head foldable.

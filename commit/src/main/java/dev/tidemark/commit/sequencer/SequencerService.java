@@ -45,13 +45,20 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private static final long RESERVATION_PARK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long NOT_LEADING = -1;
 
+    /** Many times the stack of the thread that built a request, so that decoding and comparing its reads cannot overflow it. */
+    private static final long STACK_BYTES = 16 << 20;
+
     private final Transport transport;
     private final long maxTailBytes;
     private final SequencerMetrics metrics;
     private final StandbyWarmUp warmUp;
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unansweredCount = new AtomicInteger();
-    private final Thread thread = Thread.ofPlatform().name("sequencer").daemon().unstarted(this::run);
+    private final Thread thread = Thread.ofPlatform()
+            .name("sequencer")
+            .stackSize(STACK_BYTES)
+            .daemon()
+            .unstarted(this::run);
     private final EntryAppender appender = new EntryAppender();
     private volatile ClusterState state = ClusterState.INITIAL;
     private volatile long leadingTerm = NOT_LEADING;

@@ -95,7 +95,7 @@ final class StandbyWarmUp {
         if (sample != null && state.topology().getPartitionCount() > 0) {
             try {
                 orderSample(sample, state, unexportedMetrics);
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | StackOverflowError e) {
                 // No state depends on a sample, and one request must not be able to stop all followers.
                 LOGGER.warn("cannot order a sample of the leader's commit requests", e);
             }

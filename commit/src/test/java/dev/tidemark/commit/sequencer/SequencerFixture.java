@@ -166,7 +166,11 @@ final class SequencerFixture implements SequencerClock {
         }
 
         RequestDraft withRead(ReadSpec spec) {
-            reads = List.of(spec);
+            return withReads(List.of(spec));
+        }
+
+        RequestDraft withReads(List<ReadSpec> specs) {
+            reads = specs;
             return this;
         }
 

@@ -220,6 +220,7 @@ final class WorkerCall implements AutoCloseable {
         List<Page> waitingPages = attempt.pages.stream().filter(this::isCurrent).toList();
         if (attempt.failure instanceof SqlException error
                 && !error.getState().isRetryable()
+                && !mayDependOnReplica(error)
                 && !waitingPages.isEmpty()) {
             throw error;
         }
@@ -239,6 +240,10 @@ final class WorkerCall implements AutoCloseable {
                 .filter(page -> page.failedNodeIds.containsAll(getReplicas(page)))
                 .forEach(this::waitForReplicas);
         dispatchPages(idlePages);
+    }
+
+    private static boolean mayDependOnReplica(SqlException error) {
+        return error.getState() == SqlState.SERIALIZATION_FAILURE || error.getState() == SqlState.INTERNAL_ERROR;
     }
 
     /** Lets a page that every replica has failed try them all again. */
@@ -379,7 +384,7 @@ final class WorkerCall implements AutoCloseable {
         private final PartitionCursor cursor;
         private final Set<Integer> pendingNodeIds = new IntArraySet();
         private final Set<Integer> failedNodeIds = new IntArraySet();
-        /** The replicas that can never answer, because they lack the history or the index that the page continues in. */
+        /** The replicas that can never answer, because they fail, or lack the history or the index that the page continues in. */
         private final Set<Integer> incapableNodeIds = new IntArraySet();
 
         private @Nullable SqlException permanentFailure;
@@ -412,8 +417,7 @@ final class WorkerCall implements AutoCloseable {
                 incapableNodeIds.add(attempt.nodeId);
                 permanentFailure = new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: the oldest readable timestamp is " + since);
-            } else if (attempt.failure instanceof SqlException error
-                    && error.getState() == SqlState.SERIALIZATION_FAILURE) {
+            } else if (attempt.failure instanceof SqlException error && mayDependOnReplica(error)) {
                 incapableNodeIds.add(attempt.nodeId);
                 permanentFailure = error;
             } else {

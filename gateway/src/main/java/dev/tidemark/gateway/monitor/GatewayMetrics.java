@@ -1,7 +1,6 @@
 package dev.tidemark.gateway.monitor;
 
 import dev.tidemark.core.SqlError;
-import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.syntax.StatementKind;
 import io.micrometer.core.instrument.Counter;
@@ -67,13 +66,10 @@ public final class GatewayMetrics {
 
     /** Returns the error that a client receives for {@code failure}, and logs the failure if it is a defect. */
     public static SqlError convertFailure(Throwable failure) {
-        if (failure instanceof SqlException exception && exception.getState() != SqlState.INTERNAL_ERROR) {
-            return exception.getError();
+        SqlError error = SqlError.fromFailure(failure);
+        if (error.state() == SqlState.INTERNAL_ERROR) {
+            LOGGER.error("internal error in a session", failure);
         }
-        if (failure instanceof StackOverflowError) {
-            return SqlError.of(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
-        }
-        LOGGER.error("internal error in a session", failure);
-        return SqlError.of(SqlState.INTERNAL_ERROR, "internal error: " + failure);
+        return error;
     }
 }

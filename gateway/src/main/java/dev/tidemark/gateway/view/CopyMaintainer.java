@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.view;
 
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
@@ -47,6 +48,10 @@ final class CopyMaintainer implements AutoCloseable {
     private static final long MAX_SERIAL_ROW_COUNT = 50_000;
 
     private static final int SHARE_COUNT = 6;
+
+    /** The failures that end a whole evaluation, instead of being stored as the error of one row. */
+    private static final Set<SqlState> EVALUATION_FAILURES =
+            Set.of(SqlState.STATEMENT_TOO_COMPLEX, SqlState.DATATYPE_MISMATCH, SqlState.INTERNAL_ERROR);
 
     private final Coordinator coordinator;
     private final Cancellation cancellation;
@@ -114,14 +119,22 @@ final class CopyMaintainer implements AutoCloseable {
             } else {
                 catchUp(source, catalog, progress, timestamp);
             }
-        } catch (SqlException e) {
-            if (e.getState() != SqlState.PROGRAM_LIMIT_EXCEEDED && e.getState() != SqlState.OUT_OF_MEMORY) {
+        } catch (RuntimeException | StackOverflowError e) {
+            SqlError error = SqlError.fromFailure(e);
+            if (EVALUATION_FAILURES.contains(error.state()) && !isRebuild) {
+                // The changes include the failing row even after it has been corrected, unlike the current rows.
+                needsRebuild = true;
+                throw e;
+            }
+            if (!EVALUATION_FAILURES.contains(error.state())
+                    && error.state() != SqlState.PROGRAM_LIMIT_EXCEEDED
+                    && error.state() != SqlState.OUT_OF_MEMORY) {
                 throw e;
             }
             LOG.warn(
                     "Suspending the materialized view storage {}, so reads evaluate its definition: {}",
                     copy.name(),
-                    e.getMessage());
+                    error.message());
             writer.compareAndSet(copy.id(), progress, ViewProgress.encodeSuspension(timestamp));
         }
     }

@@ -53,7 +53,7 @@ final class PeriodicTask implements AutoCloseable {
                         e.getState().getCode(),
                         e.getMessage());
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             LOG.error("{} failed and will be retried", name, e);
         }
         return false;

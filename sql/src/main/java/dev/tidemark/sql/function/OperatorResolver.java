@@ -105,6 +105,7 @@ public final class OperatorResolver {
 
     Expression resolveComparison(ComparisonOperator operator, Expression left, Expression right) {
         SqlType type = getComparisonType(operator, left.type(), right.type());
+        checkFieldTypes(left, right);
         Expression leftOperand = coerceForComparison(left, type);
         Expression rightOperand = coerceForComparison(right, type);
         return TemporalBounds.addBounds(new Expression.Comparison(operator, leftOperand, rightOperand), left, right);
@@ -114,6 +115,11 @@ public final class OperatorResolver {
         boolean isUntyped = array.type().equals(SqlType.UNKNOWN);
         if (!isUntyped && TypeCategory.getCategory(array.type()) != TypeCategory.ARRAY) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+        }
+        if (isUntyped && left.type().isArray()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "could not find array type for data type " + left.type().withoutModifiers());
         }
         ComparisonOperator operator = findComparison(name);
         if (operator == null) {
@@ -131,6 +137,12 @@ public final class OperatorResolver {
         }
         SqlType type = getComparisonType(
                 operator, left.type(), isUntyped ? SqlType.UNKNOWN : Casts.getElementType(array.type()));
+        if (type.isArray()) {
+            throw createError(name, List.of(left.type(), Casts.getElementType(array.type())), false);
+        }
+        if (array instanceof Expression.Tuple tuple) {
+            tuple.elements().forEach(element -> checkFieldTypes(left, element));
+        }
         return new Expression.AnyComparison(
                 operator, coerceForComparison(left, type), coerceForComparison(array, type.toArrayType()));
     }
@@ -212,13 +224,53 @@ public final class OperatorResolver {
     }
 
     private Expression coerceForComparison(Expression operand, SqlType type) {
-        TypeKind source = operand.type().kind();
-        TypeKind target = type.kind();
-        boolean sharesRepresentation =
-                (CastRules.isInteger(source) && (CastRules.isInteger(target) || target == TypeKind.OID))
-                        || (FLOAT_KINDS.contains(source) && FLOAT_KINDS.contains(target))
-                        || (PLAIN_STRING_KINDS.contains(source) && PLAIN_STRING_KINDS.contains(target));
-        return sharesRepresentation ? operand : functions.coerceOperand(operand, type);
+        return sharesRepresentation(operand.type().kind(), type.kind())
+                ? operand
+                : functions.coerceOperand(operand, type);
+    }
+
+    private static boolean sharesRepresentation(TypeKind source, TypeKind target) {
+        return (CastRules.isInteger(source) && (CastRules.isInteger(target) || target == TypeKind.OID))
+                || (FLOAT_KINDS.contains(source) && FLOAT_KINDS.contains(target))
+                || (PLAIN_STRING_KINDS.contains(source) && PLAIN_STRING_KINDS.contains(target));
+    }
+
+    /** Refuses two row constructors that are compared as records, whose fields are not coerced, if their field types differ. */
+    private static void checkFieldTypes(Expression left, Expression right) {
+        if (!(left instanceof Expression.Tuple first && right instanceof Expression.Tuple second)
+                || !left.type().equals(SqlType.RECORD)) {
+            return;
+        }
+        for (int index = 0;
+                index < Math.min(first.elements().size(), second.elements().size());
+                index++) {
+            Expression leftField = first.elements().get(index);
+            Expression rightField = second.elements().get(index);
+            if (!isNullConstant(leftField)
+                    && !isNullConstant(rightField)
+                    && !areSimilarTypes(leftField.type(), rightField.type())) {
+                throw new SqlException(
+                        SqlState.DATATYPE_MISMATCH,
+                        "cannot compare dissimilar column types "
+                                + leftField.type().withoutModifiers() + " and "
+                                + rightField.type().withoutModifiers() + " at record column " + (index + 1));
+            }
+            checkFieldTypes(leftField, rightField);
+        }
+    }
+
+    private static boolean isNullConstant(Expression expression) {
+        return expression instanceof Expression.Constant constant && constant.value() == null;
+    }
+
+    private static boolean areSimilarTypes(SqlType left, SqlType right) {
+        return left.isArray() == right.isArray()
+                && (left.kind() == right.kind()
+                        || sharesRepresentation(left.kind(), right.kind())
+                        || sharesRepresentation(right.kind(), left.kind())
+                        || Stream.of(left, right)
+                                .allMatch(
+                                        type -> TypeCategory.getCategory(type.toElementType()) == TypeCategory.STRING));
     }
 
     private static SqlException createError(String name, List<SqlType> types, boolean isAmbiguous) {

@@ -1,9 +1,10 @@
 package dev.tidemark.worker.read;
 
-import com.google.common.base.VerifyException;
+import com.google.common.base.Throwables;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.WorkBudget;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -33,12 +35,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Schedules reads. A first page starts on the thread that received or released it, so a small read needs no hand-off. If
  * that short slice is not enough it moves to a pool. Look-ups and scans have separate pools, so neither delays the other.
  */
 public final class ReadService implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReadService.class);
     private static final long INLINE_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
     private static final long PAGE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -329,10 +334,18 @@ public final class ReadService implements AutoCloseable {
             } else {
                 response.completeExceptionally(e);
             }
-        } catch (VerifyException | InternalError e) {
-            FailStop.halt("a read found a broken invariant or an unreadable file", e);
+        } catch (InternalError e) {
+            FailStop.halt("a read found an unreadable file", e);
         } catch (RuntimeException | StackOverflowError e) {
-            response.completeExceptionally(e);
+            if (Throwables.getRootCause(e) instanceof CancellationException) {
+                refuseRequest(response, new WorkerProtocol.Unavailable("a replica has stopped or is corrupt"));
+                return;
+            }
+            SqlError error = SqlError.fromFailure(e);
+            if (error.state() == SqlState.INTERNAL_ERROR) {
+                LOGGER.error("internal error in a read", e);
+            }
+            response.completeExceptionally(error.toException());
         }
     }
 

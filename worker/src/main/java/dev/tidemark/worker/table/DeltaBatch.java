@@ -1,7 +1,6 @@
 package dev.tidemark.worker.table;
 
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.SqlException;
 import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaRuns;
 import dev.tidemark.worker.store.DeltaSorter;
@@ -60,8 +59,9 @@ public record DeltaBatch(int level, Map<Integer, Run> runs) {
             DeltaTarget target, ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget) {
         try {
             return target.tryWriteDeltas(updates, deltas, budget);
-        } catch (SqlException _) {
-            // There is no memory for a computed value. The catch-up can wait for it, unlike the commit.
+        } catch (RuntimeException | StackOverflowError e) {
+            DerivationFailures.throwIfStorageFailure(e);
+            // The catch-up can wait for the memory of a computed value, unlike the commit, and reports other failures.
             return false;
         }
     }

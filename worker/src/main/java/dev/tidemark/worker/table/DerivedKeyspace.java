@@ -5,7 +5,7 @@ import java.util.List;
 
 /** A keyspace that is a function of the rows of its table. It only accelerates reads, and can be built again. */
 public sealed interface DerivedKeyspace extends DeltaTarget permits SecondaryIndex, LocalAggregate {
-    /** The result of {@link #tryApplyChanges} if it applied nothing. */
+    /** The result of {@link #tryApplyChanges} if it applied nothing, because of its budget or a row that fails. */
     long BUDGET_EXCEEDED = -1;
 
     /** The heap that an entry of a memtable takes besides its key and value. */

@@ -5,7 +5,7 @@ import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.Cursor;
@@ -107,11 +107,15 @@ public final class DerivedKeyspaceBuilder {
                     new DerivationBudget(deltas.getByteCount() + MAX_BATCH_OUTPUT_BYTES, MAX_BATCH_NANOS);
             try {
                 isComplete = target.tryWriteDeltas(updates, deltas, budget);
-            } catch (SqlException e) {
-                if (e.getState() == SqlState.OUT_OF_MEMORY) {
+            } catch (RuntimeException | StackOverflowError e) {
+                DerivationFailures.throwIfStorageFailure(e);
+                SqlError error = SqlError.fromFailure(e);
+                if (error.state() == SqlState.INSUFFICIENT_RESOURCES) {
+                    Uninterruptibles.sleepUninterruptibly(MEMORY_RETRY_DELAY);
+                } else if (error.state() == SqlState.OUT_OF_MEMORY) {
                     stopBuilding("the values of one row do not fit in memory");
                 } else {
-                    Uninterruptibles.sleepUninterruptibly(MEMORY_RETRY_DELAY);
+                    stopBuilding("one row fails with \"" + error.message() + "\"");
                 }
             }
         }

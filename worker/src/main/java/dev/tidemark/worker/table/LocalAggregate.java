@@ -19,7 +19,9 @@ import dev.tidemark.worker.store.DeltaSorter;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.ValueKind;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +41,14 @@ public final class LocalAggregate implements DerivedKeyspace {
 
     private final TableDefinition.LocalAccumulation definition;
     private final Keyspace keyspace;
-    private final Accumulator applyAccumulator;
     private final boolean callsFunctions;
+
+    /** Compiled on first use, because compiling can fail. It is empty between calls. */
+    private @Nullable Accumulator applyAccumulator;
 
     LocalAggregate(TableDefinition.LocalAccumulation definition, Keyspace keyspace) {
         this.definition = definition;
         this.keyspace = keyspace;
-        this.applyAccumulator = createAccumulator();
         this.callsFunctions = callsFunctions(definition.accumulation());
     }
 
@@ -81,14 +84,25 @@ public final class LocalAggregate implements DerivedKeyspace {
 
     @Override
     public long tryApplyChanges(List<RowChange> changes, long timestamp, DerivationBudget budget) {
-        if (!(callsFunctions
-                ? budget.tryEvaluate(() -> tryAccumulateAll(changes, budget))
-                : tryAccumulateAll(changes, budget))) {
-            applyAccumulator.drain();
+        List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+        long byteCount;
+        try {
+            Accumulator accumulator = applyAccumulator == null ? createAccumulator() : applyAccumulator;
+            applyAccumulator = accumulator;
+            if (!(callsFunctions
+                    ? budget.tryEvaluate(() -> tryAccumulateAll(accumulator, changes, budget))
+                    : tryAccumulateAll(accumulator, changes, budget))) {
+                accumulator.drain();
+                return BUDGET_EXCEEDED;
+            }
+            byteCount = estimateBytes(accumulator);
+            drainGroups(accumulator, (key, value) -> entries.add(Map.entry(key, value)));
+        } catch (RuntimeException | StackOverflowError _) {
+            // The catch-up reports the failure if it recurs.
+            applyAccumulator = null;
             return BUDGET_EXCEEDED;
         }
-        long byteCount = estimateBytes(applyAccumulator);
-        drainGroups(applyAccumulator, (key, value) -> keyspace.add(key, timestamp, value));
+        entries.forEach(entry -> keyspace.add(entry.getKey(), timestamp, entry.getValue()));
         return byteCount;
     }
 
@@ -122,21 +136,23 @@ public final class LocalAggregate implements DerivedKeyspace {
         return new Accumulator(definition.accumulation(), RowSizeLimit.VIEW);
     }
 
-    private boolean tryAccumulateAll(List<RowChange> changes, DerivationBudget budget) {
+    private static boolean tryAccumulateAll(Accumulator accumulator, List<RowChange> changes, DerivationBudget budget) {
         for (RowChange change : changes) {
-            if (!tryAccumulate(change.oldRow(), -1, budget) || !tryAccumulate(change.newRow(), 1, budget)) {
+            if (!tryAccumulate(accumulator, change.oldRow(), -1, budget)
+                    || !tryAccumulate(accumulator, change.newRow(), 1, budget)) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean tryAccumulate(@Nullable Row row, long diff, DerivationBudget budget) {
+    private static boolean tryAccumulate(
+            Accumulator accumulator, @Nullable Row row, long diff, DerivationBudget budget) {
         if (row == null) {
             return true;
         }
-        applyAccumulator.add(row, diff);
-        return budget.allowsBytes(estimateBytes(applyAccumulator)) && budget.allowsRow();
+        accumulator.add(row, diff);
+        return budget.allowsBytes(estimateBytes(accumulator)) && budget.allowsRow();
     }
 
     private static long estimateBytes(Accumulator accumulator) {

@@ -64,8 +64,28 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
 
     @Override
     public long tryApplyChanges(List<RowChange> changes, long timestamp, DerivationBudget budget) {
-        ByteWriter scratch = new ByteWriter(32);
         List<Entry> entries = new ArrayList<>();
+        long byteCount;
+        try {
+            byteCount = collectEntries(changes, budget, entries);
+        } catch (RuntimeException | StackOverflowError _) {
+            // The catch-up reports the failure if it recurs.
+            return BUDGET_EXCEEDED;
+        }
+        if (byteCount != BUDGET_EXCEEDED) {
+            for (Entry entry : entries) {
+                keyspace.put(
+                        entry.key().getArray(),
+                        timestamp,
+                        entry.value() == null ? null : entry.value().getArray());
+            }
+        }
+        return byteCount;
+    }
+
+    /** Adds the entries of {@code changes} to {@code entries}, and returns their size or {@link #BUDGET_EXCEEDED}. */
+    private long collectEntries(List<RowChange> changes, DerivationBudget budget, List<Entry> entries) {
+        ByteWriter scratch = new ByteWriter(32);
         long byteCount = 0;
         for (RowChange change : changes) {
             byte[] primaryKey = change.key().getArray();
@@ -85,12 +105,6 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
             if (!budget.allowsBytes(byteCount)) {
                 return BUDGET_EXCEEDED;
             }
-        }
-        for (Entry entry : entries) {
-            keyspace.put(
-                    entry.key().getArray(),
-                    timestamp,
-                    entry.value() == null ? null : entry.value().getArray());
         }
         return byteCount;
     }
