@@ -67,6 +67,11 @@ public final class LeaderClient {
     private long lastProbeNanos = System.nanoTime();
     private long leaderTerm;
     private boolean tickScheduled;
+    private volatile boolean stopsAtOverride;
+    /** The term of the first leader that this client has found, or 0. */
+    private long firstTerm;
+
+    private volatile boolean hasStopped;
 
     /** {@code replicas} returns the addresses at which discovery starts; one reachable replica is enough. */
     public LeaderClient(Transport transport, Supplier<List<NodeAddress>> replicas) {
@@ -112,6 +117,27 @@ public final class LeaderClient {
     /** Returns the error with which a handler that is not on the leader refuses a {@link #call}. */
     public static SqlException createNotLeaderError() {
         return new SqlException(SqlState.CANNOT_CONNECT_NOW, "this node is not the log leader");
+    }
+
+    /** Makes this client use no leader that follows a later override of the rejoin gate, because its callers cache what the log may have lost. */
+    public void stopAtOverride() {
+        stopsAtOverride = true;
+    }
+
+    /** Records that the believed leader has {@code term}. Discovery does not see a new term of a leader whose calls succeed. */
+    public void recordTerm(long term) {
+        synchronized (lock) {
+            firstTerm = firstTerm == 0 ? term : firstTerm;
+            if (stopsAtOverride && OverrideTerms.spansOverride(firstTerm, term)) {
+                hasStopped = true;
+                leader = null;
+            }
+        }
+    }
+
+    /** Returns whether {@link #stopAtOverride} has taken effect, so that all further calls fail. */
+    public boolean hasStopped() {
+        return hasStopped;
     }
 
     /** Returns the believed leader, or null. */
@@ -224,7 +250,8 @@ public final class LeaderClient {
         List<Call<?, ?>> releasedCalls;
         synchronized (lock) {
             boolean changesRoute = term == leaderTerm && !Objects.equals(newRelay, relay);
-            if (term == 0 || (leader != null && term <= leaderTerm && !changesRoute)) {
+            recordTerm(term);
+            if (term == 0 || hasStopped || (leader != null && term <= leaderTerm && !changesRoute)) {
                 return;
             }
             if (!claimant.equals(lastLeader) || (newRelay != null && !newRelay.equals(relay))) {

@@ -1,5 +1,6 @@
 package dev.tidemark.log;
 
+import dev.tidemark.core.Bytes;
 import java.util.List;
 import java.util.Set;
 
@@ -30,5 +31,13 @@ public interface LogFeed {
 
         /** The reachable replicas have discarded the next entry, so the caller needs a checkpoint. */
         record Truncated() implements Batch {}
+
+        /**
+         * The cursor's position is in entries that the log has lost by an override of its rejoin gate.
+         *
+         * @param lastTimestamp the end of the last entry that survived
+         * @param state the {@link LogStateMachine}'s snapshot at {@code lastTimestamp}
+         */
+        record Diverged(long lastTimestamp, Bytes state) implements Batch {}
     }
 }

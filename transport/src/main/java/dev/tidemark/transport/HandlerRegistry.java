@@ -46,6 +46,10 @@ final class HandlerRegistry {
         }
     }
 
+    void unregister(Endpoint<?, ?> endpoint) {
+        handlers.remove(getEndpointId(endpoint));
+    }
+
     @Nullable
     Handler<?, ?> findHandler(int endpointId) {
         return handlers.get(endpointId);

@@ -142,6 +142,10 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
         registry.register(endpoint, handler, budget);
     }
 
+    public void unregister(Endpoint<?, ?> endpoint) {
+        registry.unregister(endpoint);
+    }
+
     @Override
     public void bindTo(MeterRegistry meters) {
         for (Lane lane : Lane.values()) {

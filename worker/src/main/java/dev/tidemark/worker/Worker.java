@@ -114,6 +114,10 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 .toList();
     }
 
+    public long getTopologyVersion() {
+        return newestTopology.get().version();
+    }
+
     @Override
     public @Nullable PartitionReplica findServingReplica(int partition) {
         ReplicaSupervisor supervisor = supervisors.get(partition);

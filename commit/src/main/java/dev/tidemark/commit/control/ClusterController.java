@@ -108,6 +108,7 @@ public final class ClusterController {
         }
         return new Heartbeat.Response(
                 log.getLogId(),
+                log.getTerm(),
                 lastTimestamp,
                 topology.version() > heartbeat.topologyVersion() ? topology : null,
                 truncationTimestamp,
@@ -205,6 +206,15 @@ public final class ClusterController {
         Map<Integer, Node> nodes = new TreeMap<>(topology.nodes());
         receipts.forEach((nodeId, receipt) ->
                 nodes.putIfAbsent(nodeId, receipt.heartbeat().node()));
+        long workerVersion = health.getMaxWorkerTopologyVersion();
+        if (workerVersion > topology.version() && topology.getPartitionCount() > 0) {
+            // An override has lost topologies, and workers ignore versions that they have passed.
+            if (health.leadingMillis() >= NodeReport.LIVENESS_TIMEOUT_MILLIS) {
+                proposeTopology(
+                        new Topology(workerVersion + 1, nodes, Placement.addReportedReplicas(topology, health)));
+            }
+            return;
+        }
         if (topology.getPartitionCount() > 0) {
             changeTopology(topology, nodes, Placement.computeNext(topology, health, options.replicationFactor()));
             return;
@@ -220,10 +230,13 @@ public final class ClusterController {
 
     private void changeTopology(Topology current, Map<Integer, Node> nodes, List<List<Integer>> replicas) {
         if (!nodes.equals(current.nodes()) || !replicas.equals(current.replicas())) {
-            Topology next = new Topology(current.version() + 1, nodes, replicas);
-            LOGGER.info("proposing {}", next);
-            topologyChange = log.proposeRecord(new ControlRecord.TopologyChanged(next));
+            proposeTopology(new Topology(current.version() + 1, nodes, replicas));
         }
+    }
+
+    private void proposeTopology(Topology next) {
+        LOGGER.info("proposing {}", next);
+        topologyChange = log.proposeRecord(new ControlRecord.TopologyChanged(next));
     }
 
     private void advanceLogReplicas(List<NodeAddress> current, List<NodeAddress> next) {

@@ -13,6 +13,8 @@ public interface ControlledLog {
     /** Returns the random id that the log got when it was founded. Called only on the leader. */
     String getLogId();
 
+    long getTerm();
+
     ClusterState getState();
 
     /** The future completes when {@link #getState} reflects {@code record}, or when the proposal has failed. */

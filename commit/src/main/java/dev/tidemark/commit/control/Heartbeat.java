@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node the node as it is configured, which registers it if the topology lacks its id
  * @param topologyVersion the version of the topology that the node knows
+ * @param workerTopologyVersion the version that its worker has stored, which may be one that the log has lost
  */
 public record Heartbeat(
         Topology.Node node,
         long topologyVersion,
+        long workerTopologyVersion,
         List<PartitionStatus> partitions,
         @Nullable GatewayStatus gateway) {
     public static final long INTERVAL_MILLIS = 200;
@@ -25,7 +27,7 @@ public record Heartbeat(
     }
 
     Heartbeat withPartitions(List<PartitionStatus> newPartitions) {
-        return new Heartbeat(node, topologyVersion, newPartitions, gateway);
+        return new Heartbeat(node, topologyVersion, workerTopologyVersion, newPartitions, gateway);
     }
 
     /**
@@ -39,6 +41,7 @@ public record Heartbeat(
      */
     public record Response(
             String logId,
+            long term,
             long lastTimestamp,
             @Nullable Topology topology,
             long truncationTimestamp,

@@ -53,6 +53,13 @@ record NodeHealth(
                                 .anyMatch(nodeId -> isServing(nodeId, partition)));
     }
 
+    long getMaxWorkerTopologyVersion() {
+        return reports.values().stream()
+                .mapToLong(report -> report.heartbeat().workerTopologyVersion())
+                .max()
+                .orElse(0);
+    }
+
     boolean hasLiveGateway() {
         return reports.values().stream()
                 .anyMatch(report -> report.isLive() && report.heartbeat().gateway() != null);

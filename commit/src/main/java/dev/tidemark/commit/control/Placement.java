@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Computes one step from the current placement of partitions toward full replication and equal load. A partition moves
@@ -66,6 +67,18 @@ final class Placement {
             placement.findGroups().ifPresentOrElse(WorkerGroups::startMove, placement::startBalancingMove);
         }
         return placement.replicas.stream().map(List::copyOf).toList();
+    }
+
+    /** Returns the replicas of {@code topology}, and those that have a checkpoint on other workers. */
+    static List<List<Integer>> addReportedReplicas(Topology topology, NodeHealth health) {
+        return IntStream.range(0, topology.getPartitionCount())
+                .mapToObj(partition -> Stream.concat(
+                                topology.replicas().get(partition).stream(),
+                                health.reports().keySet().stream()
+                                        .filter(nodeId -> health.getDurableTimestamp(nodeId, partition) > 0))
+                        .distinct()
+                        .toList())
+                .toList();
     }
 
     /** Returns whether every replica serves and none remains to be added, moved or removed. */

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /**
  * The nodes of the cluster and the placement of partitions.
  *
- * @param version increases by 1 with every change; 0 before the cluster is initialized
+ * @param version increases with every change; 0 before the cluster is initialized
  * @param replicas for each partition, the ids of the workers that host it or are copying it. The number of partitions never changes.
  */
 public record Topology(long version, Map<Integer, Node> nodes, List<List<Integer>> replicas) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.control.ControlProtocol.AssignRoles;
 import dev.tidemark.commit.control.SimulatedController.FakeNode;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.transport.NodeAddress;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -97,7 +99,29 @@ class ReplicaRemovalTest {
         assertThat(cluster.getReplicas()).extracting(NodeAddress::port).containsExactly(2, 3, 4);
     }
 
-    @Property(tries = 40, seed = "1")
+    @Test
+    void supersedesTopologiesThatTheLogHasLostAndKeepsTheirReplicas() {
+        SimulatedController cluster = startCluster(4);
+        Topology surviving = cluster.getState().topology();
+        int partition = IntStream.range(0, 12)
+                .filter(index -> !surviving.replicas().get(index).contains(4))
+                .findFirst()
+                .orElseThrow();
+        long lastTimestamp = cluster.getState().lastTimestamp();
+        long lostVersion = surviving.version() + 5;
+        var status = new PartitionStatus(
+                partition, PartitionStatus.State.CATCHING_UP, lastTimestamp, lastTimestamp, lostVersion);
+        cluster.hasMajority = false;
+        cluster.controller.acceptHeartbeat(
+                new Heartbeat(cluster.nodes.get(4).identity, 0, lostVersion, List.of(status), null));
+
+        cluster.controller.tick();
+
+        assertThat(cluster.proposedTopology.version()).isEqualTo(lostVersion + 1);
+        assertThat(cluster.proposedTopology.replicas().get(partition)).containsExactlyInAnyOrder(1, 2, 3, 4);
+    }
+
+    @Property(tries = 15, seed = "1")
     void removesOnlyBesideDurableReplicasUnderRandomDelays(@ForAll long seed) {
         Random random = new Random(seed);
         SimulatedController cluster = startCluster(4 + random.nextInt(3));

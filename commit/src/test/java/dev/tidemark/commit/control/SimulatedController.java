@@ -33,6 +33,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     boolean leading = true;
     long truncationTimestamp;
     long wallOffsetMicros;
+    Topology proposedTopology = Topology.UNINITIALIZED;
 
     /** Whether the log commits entries. Without a majority a leader can still take itself for one. */
     boolean hasMajority = true;
@@ -104,6 +105,11 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     }
 
     @Override
+    public long getTerm() {
+        return 1;
+    }
+
+    @Override
     public ClusterState getState() {
         return state;
     }
@@ -113,6 +119,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         assertThat(leading).isTrue();
         if (record instanceof ControlRecord.TopologyChanged(Topology next)) {
             checkTransition(state.topology(), next);
+            proposedTopology = next;
         }
         state = hasMajority ? state.apply(record) : state;
         if (state.topology().version() == topologies.size()) {
@@ -134,7 +141,10 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     }
 
     private void checkTransition(Topology current, Topology next) {
-        assertThat(next.version()).isEqualTo(current.version() + 1);
+        long workerVersion = controller.createReport().nodes().values().stream()
+                .mapToLong(report -> report.heartbeat().workerTopologyVersion())
+                .reduce(current.version(), Math::max);
+        assertThat(next.version()).isEqualTo(workerVersion + 1);
         for (int partition = 0; partition < current.getPartitionCount(); partition++) {
             int checkedPartition = partition;
             List<Integer> hosts = next.replicas().get(partition);
@@ -212,7 +222,11 @@ final class SimulatedController implements ControlledLog, SequencerClock {
                             : new PartitionStatus(partition, PartitionStatus.State.COPYING, 0, 0, topologyVersion))
                     .toList();
             heartbeatsInFlight.add(new Heartbeat(
-                    identity, 0, statuses, hasGateway ? new GatewayStatus(identity.id(), oldestReadTimestamp) : null));
+                    identity,
+                    0,
+                    topologyVersion,
+                    statuses,
+                    hasGateway ? new GatewayStatus(identity.id(), oldestReadTimestamp) : null));
             while (heartbeatsInFlight.size() > heartbeatDelaySteps) {
                 truncationTimestamp =
                         controller.acceptHeartbeat(heartbeatsInFlight.remove()).truncationTimestamp();

@@ -174,5 +174,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     public void close() {
         services.shutdown().cancel(SqlError.of(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down"));
         services.snapshots().close();
+        // The memory pool outlives this coordinator.
+        services.recentChanges().discardIdleWindows(Long.MAX_VALUE);
+        services.copies().discardIdleCopies(Long.MAX_VALUE);
     }
 }

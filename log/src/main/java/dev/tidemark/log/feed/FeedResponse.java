@@ -1,6 +1,7 @@
 package dev.tidemark.log.feed;
 
 import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.LogFeed;
 import dev.tidemark.transport.NodeAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,21 @@ import org.jspecify.annotations.Nullable;
  * @param entries empty if the poll timed out or the entries are truncated
  * @param leader the leader that the replica knows of, which learns of commits first
  * @param isOverloaded whether the replica asks the cursor to poll another one
+ * @param divergence present if the request follows an entry that the log has lost
  */
 record FeedResponse(
         List<LogEntry> entries,
         long nextIndex,
         boolean isTruncated,
         @Nullable NodeAddress leader,
-        boolean isOverloaded) {}
+        boolean isOverloaded,
+        LogFeed.Batch.@Nullable Diverged divergence) {
+    FeedResponse(
+            List<LogEntry> entries,
+            long nextIndex,
+            boolean isTruncated,
+            @Nullable NodeAddress leader,
+            boolean isOverloaded) {
+        this(entries, nextIndex, isTruncated, leader, isOverloaded, null);
+    }
+}

@@ -3,6 +3,7 @@ package dev.tidemark.log.feed;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.LogFeed;
 import dev.tidemark.log.store.LogSnapshot;
 import dev.tidemark.log.store.SegmentLog;
 import dev.tidemark.log.store.StoredEntry;
@@ -10,7 +11,10 @@ import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -41,6 +45,9 @@ public final class FeedServer implements AutoCloseable {
             READER_THREAD_COUNT,
             Thread.ofPlatform().name("log-feed-", 0).daemon().factory());
     private final List<Poll> parkedPolls = new ArrayList<>();
+    /** By the last timestamp of the first entry after each override that this process has applied. */
+    private final ConcurrentNavigableMap<Long, LogFeed.Batch.Diverged> divergences = new ConcurrentSkipListMap<>();
+
     private volatile AcceptedEntries acceptedEntries;
     private volatile long lastPollNanos = System.nanoTime() - RECENT_POLL_NANOS;
 
@@ -57,6 +64,11 @@ public final class FeedServer implements AutoCloseable {
     /** Adds the next accepted entry. Only the state machine thread may call this. */
     public void addEntry(StoredEntry entry, long lastTimestamp) {
         acceptedEntries.addEntry(entry, lastTimestamp);
+    }
+
+    /** Notes that the entry ending at {@code nextTimestamp} is the first after an override. It must not have been added yet. */
+    public void markOverride(LogFeed.Batch.Diverged divergence, long nextTimestamp) {
+        divergences.put(nextTimestamp, divergence);
     }
 
     /** Notes that a snapshot was captured after the last added entry. Only the state machine thread may call this. */
@@ -116,6 +128,12 @@ public final class FeedServer implements AutoCloseable {
     }
 
     private void servePoll(Poll poll, boolean mayBlock, boolean isOverloaded) {
+        long afterTimestamp = poll.request().afterTimestamp();
+        Map.Entry<Long, LogFeed.Batch.Diverged> override = divergences.higherEntry(afterTimestamp);
+        if (override != null && override.getValue().lastTimestamp() < afterTimestamp) {
+            poll.response().complete(new FeedResponse(List.of(), 0, false, leader.get(), false, override.getValue()));
+            return;
+        }
         try {
             switch (acceptedEntries.readEntries(poll.request(), mayBlock)) {
                 case AcceptedEntries.Read.Found(List<LogEntry> entries, long nextIndex) ->

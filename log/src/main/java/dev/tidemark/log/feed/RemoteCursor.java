@@ -55,7 +55,9 @@ final class RemoteCursor implements LogFeed.Cursor {
     private @Nullable NodeAddress source;
     private long waitStartNanos = System.nanoTime();
     private long truncationStartNanos;
-    private boolean isTruncated;
+    /** Why no further entry follows, or null. */
+    private LogFeed.@Nullable Batch finalBatch;
+
     private boolean isClosed;
     private volatile boolean hasReceivedEntry;
 
@@ -79,11 +81,11 @@ final class RemoteCursor implements LogFeed.Cursor {
         lock.lockInterruptibly();
         try {
             long remainingNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-            while (prefetchedEntries.isEmpty() && !isTruncated && !isClosed && remainingNanos > 0) {
+            while (prefetchedEntries.isEmpty() && finalBatch == null && !isClosed && remainingNanos > 0) {
                 remainingNanos = batchAvailable.awaitNanos(remainingNanos);
             }
-            if (prefetchedEntries.isEmpty() && isTruncated) {
-                return new LogFeed.Batch.Truncated();
+            if (prefetchedEntries.isEmpty() && finalBatch != null) {
+                return finalBatch;
             }
             entries = prefetchedEntries;
             boolean wasFull = prefetchedBytes >= maxPrefetchBytes;
@@ -123,13 +125,14 @@ final class RemoteCursor implements LogFeed.Cursor {
         lock.lock();
         try {
             long nowNanos = System.nanoTime();
-            if (!truncatedReplicas.isEmpty()
+            if (finalBatch == null
+                    && !truncatedReplicas.isEmpty()
                     && (truncatedReplicas.containsAll(candidates)
                             || nowNanos - truncationStartNanos > TRUNCATION_DELAY_NANOS)) {
-                isTruncated = true;
+                finalBatch = new LogFeed.Batch.Truncated();
                 batchAvailable.signalAll();
             }
-            if (isClosed || isTruncated) {
+            if (isClosed || finalBatch != null) {
                 return;
             }
             boolean isHedging = !openAttempts.containsKey(source) || nowNanos - waitStartNanos > HEDGE_DELAY_NANOS;
@@ -200,12 +203,16 @@ final class RemoteCursor implements LogFeed.Cursor {
                 }
                 return replica.equals(source) ? prepareAttempt(replica) : null;
             }
+            if (response.divergence() != null) {
+                finalBatch = response.divergence();
+                batchAvailable.signalAll();
+            }
             if (response.isTruncated()) {
                 truncationStartNanos = truncatedReplicas.isEmpty() ? nowNanos : truncationStartNanos;
                 truncatedReplicas.add(replica);
                 selector.avoidReplica(replica, nowNanos);
             }
-            if (response.entries().isEmpty() || isTruncated) {
+            if (response.entries().isEmpty() || finalBatch != null) {
                 return null;
             }
             if (source != null && !source.equals(replica) && nowNanos - waitStartNanos > HEDGE_DELAY_NANOS) {

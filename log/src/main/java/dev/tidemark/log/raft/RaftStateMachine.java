@@ -14,7 +14,9 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.log.Leadership;
 import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.LogFeed;
 import dev.tidemark.log.LogStateMachine;
+import dev.tidemark.log.OverrideTerms;
 import dev.tidemark.log.feed.EntryFormat;
 import dev.tidemark.log.feed.FeedServer;
 import dev.tidemark.log.store.LogSnapshot;
@@ -38,6 +40,9 @@ final class RaftStateMachine extends StateMachineAdapter {
     private final TruncationLimit truncationLimit;
     private final CommitNotifier commitNotifier;
     private final LeaderMonitor leaderMonitor;
+    /** The term of the last accepted entry, or of the snapshot. */
+    private long lastTerm;
+
     private volatile long lastTimestamp;
     private volatile @Nullable Leadership leadership;
     private volatile @Nullable NodeAddress followedLeader;
@@ -114,6 +119,7 @@ final class RaftStateMachine extends StateMachineAdapter {
             LogSnapshot snapshot = ((RaftSnapshotStorage.Reader) reader).getSnapshot();
             stateMachine.restoreSnapshot(snapshot.state());
             lastTimestamp = snapshot.lastTimestamp();
+            lastTerm = snapshot.lastEntry().term();
             feed.restoreSnapshot(snapshot);
         });
         return true;
@@ -181,6 +187,11 @@ final class RaftStateMachine extends StateMachineAdapter {
         if (entry.previousTimestamp() != lastTimestamp) {
             return false;
         }
+        if (OverrideTerms.spansOverride(lastTerm, stored.term())) {
+            feed.markOverride(
+                    new LogFeed.Batch.Diverged(lastTimestamp, stateMachine.saveSnapshot()), entry.lastTimestamp());
+        }
+        lastTerm = stored.term();
         stateMachine.apply(entry.lastTimestamp(), entry.control());
         lastTimestamp = entry.lastTimestamp();
         feed.addEntry(stored, entry.lastTimestamp());

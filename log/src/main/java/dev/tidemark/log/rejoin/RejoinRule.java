@@ -1,5 +1,6 @@
 package dev.tidemark.log.rejoin;
 
+import dev.tidemark.log.OverrideTerms;
 import dev.tidemark.log.store.Membership;
 import dev.tidemark.transport.NodeAddress;
 import java.util.ArrayList;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * that any replica has promised. The rule is a pure function of reports that were requested after the local restart.
  */
 final class RejoinRule {
-    /** Keeps the terms after an override apart from those that an absent replica may have used. */
-    private static final long OVERRIDE_TERM_GAP = 1 << 20;
-
     /** Among fewer members, one old disk can hide that the membership has grown. */
     private static final int MIN_REDUNDANT_MEMBER_COUNT = 3;
 
@@ -87,7 +85,7 @@ final class RejoinRule {
                 .max()
                 .orElseThrow();
         return new RejoinDecision.Admit(new VoteRestriction(
-                clusterId, isOverridden ? term + OVERRIDE_TERM_GAP : term, newest.lastEntry(), newest.membership()));
+                clusterId, isOverridden ? term + OverrideTerms.GAP : term, newest.lastEntry(), newest.membership()));
     }
 
     private RejoinDecision.@Nullable Wait findWaitDecision(ReplicaReport newest) {

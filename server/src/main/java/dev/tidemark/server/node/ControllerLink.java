@@ -32,7 +32,7 @@ final class ControllerLink {
 
     private final NodeConfig config;
     private final Transport transport;
-    private final LeaderClient leader;
+    private volatile LeaderClient leader;
     /** The answers to the last query of {@link #findReplacementLogId}. */
     private List<CompletableFuture<Optional<LogStatus>>> logStatuses = List.of();
 
@@ -49,7 +49,13 @@ final class ControllerLink {
         this.config = config;
         this.transport = transport;
         this.logReplicas = config.listKnownLogReplicas();
-        this.leader = new LeaderClient(transport, this::getLogReplicas);
+        this.leader = createLeaderClient();
+    }
+
+    /** Forgets what the log has said so far, once an override of its rejoin gate has stopped the leader client. */
+    void resetAfterOverride() {
+        topology = Topology.UNINITIALIZED;
+        leader = createLeaderClient();
     }
 
     LeaderClient getLeaderClient() {
@@ -90,12 +96,17 @@ final class ControllerLink {
     }
 
     /** Sends one heartbeat and waits for the answer, which is null if none arrives. Called by one thread. */
-    Heartbeat.@Nullable Response sendHeartbeat(List<PartitionStatus> partitions, @Nullable GatewayStatus gateway) {
+    Heartbeat.@Nullable Response sendHeartbeat(
+            long workerTopologyVersion, List<PartitionStatus> partitions, @Nullable GatewayStatus gateway) {
         Topology.Node node = new Topology.Node(config.id(), config.address(), config.roles());
-        Heartbeat heartbeat = new Heartbeat(node, topology.version(), partitions, gateway);
+        Heartbeat heartbeat = new Heartbeat(node, topology.version(), workerTopologyVersion, partitions, gateway);
         try {
             Heartbeat.Response response = leader.call(ControlProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT_MILLIS)
                     .join();
+            leader.recordTerm(response.term());
+            if (leader.hasStopped()) {
+                return null;
+            }
             isLogReplica = response.isLogReplica();
             lastTimestamp = response.lastTimestamp();
             if (response.topology() != null) {
@@ -141,6 +152,12 @@ final class ControllerLink {
                         .findAny()
                         .map(LogStatus::clusterId)
                         .orElse(null);
+    }
+
+    private LeaderClient createLeaderClient() {
+        LeaderClient client = new LeaderClient(transport, this::getLogReplicas);
+        client.stopAtOverride();
+        return client;
     }
 
     private void adoptTopology(Topology next) {

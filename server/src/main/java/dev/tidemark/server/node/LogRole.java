@@ -69,6 +69,11 @@ final class LogRole implements ControlledLog, AutoCloseable {
     }
 
     @Override
+    public long getTerm() {
+        return log.getStatus().term();
+    }
+
+    @Override
     public ClusterState getState() {
         return sequencer.getState();
     }

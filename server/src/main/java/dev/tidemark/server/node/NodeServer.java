@@ -7,15 +7,11 @@ import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.QueryExecutors;
 import dev.tidemark.dataflow.QueryResources;
-import dev.tidemark.gateway.Gateway;
 import dev.tidemark.gateway.GatewayOptions;
-import dev.tidemark.gateway.coordinator.ClusterCoordinator;
 import dev.tidemark.log.feed.RemoteLogFeed;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.node.NodeStatus.State;
-import dev.tidemark.server.security.SecurityDirectory;
 import dev.tidemark.server.support.OperatorException;
-import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.transport.NettyTransport;
 import dev.tidemark.worker.Worker;
 import dev.tidemark.worker.WorkerOptions;
@@ -23,12 +19,10 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +46,9 @@ final class NodeServer implements AutoCloseable {
     private final ControllerLink controller;
     private final @Nullable LogRole log;
     private final @Nullable Worker worker;
-    private final @Nullable ClusterCoordinator coordinator;
+    private final QueryResources resources;
+    private final @Nullable GatewayOptions gatewayOptions;
+    private volatile @Nullable GatewayRole gateway;
     private volatile @Nullable String logId;
     private volatile boolean closing;
     private volatile long frontierLagMicros;
@@ -82,22 +78,12 @@ final class NodeServer implements AutoCloseable {
         log = config.hasRole(Role.LOG)
                 ? register(new LogRole(config, budget, directory, transport, registry, this::adoptLogId))
                 : null;
-        QueryResources resources =
-                QueryResources.create(budget.statementBytes(), register(QueryExecutors.start(processorCount)));
+        resources = QueryResources.create(budget.statementBytes(), register(QueryExecutors.start(processorCount)));
         worker = config.hasRole(Role.WORKER) ? register(openWorker(budget, resources.memory())) : null;
-        coordinator = config.hasRole(Role.GATEWAY)
-                ? register(new ClusterCoordinator(
-                        config.id(),
-                        resources,
-                        transport,
-                        controller.getLeaderClient(),
-                        registry,
-                        controller::isAccepted))
-                : null;
+        gatewayOptions = config.hasRole(Role.GATEWAY) ? GatewayRole.loadOptions(config) : null;
         startHeartbeats();
-        if (coordinator != null) {
-            startGateway(coordinator);
-        }
+        startGateway();
+        register(this::stopGateway);
         register(bindPort("http-port", () -> new HttpEndpoint(config.httpAddress(), registry, this::getStatus)));
         transport.register(NodeStatus.ENDPOINT, request -> CompletableFuture.completedFuture(getStatus()));
         transport.register(
@@ -131,28 +117,31 @@ final class NodeServer implements AutoCloseable {
                 options, transport, new RemoteLogFeed(transport, controller::getLogReplicas, config.id()), registry);
     }
 
-    private void startGateway(ClusterCoordinator clusterCoordinator) throws IOException {
-        SecurityDirectory security = config.security();
-        GatewayOptions options = new GatewayOptions(
-                config.id(),
-                new InetSocketAddress(config.bindHost(), config.sqlPort()),
-                security == null ? null : security.loadSqlContext(),
-                security != null,
-                new UserDefinition(
-                        GatewayOptions.DEFAULT_USER.name(),
-                        UserDefinition.Role.ADMINISTRATOR,
-                        security == null ? null : security.loadAdminVerifier(),
-                        Map.of()),
-                config.maxSessionCount());
-        register(bindPort(
-                "sql-port",
-                () -> Gateway.start(
-                        options,
-                        clusterCoordinator,
-                        transport,
-                        transport.getInteractiveLoops(),
-                        controller.getLeaderClient(),
-                        registry)));
+    private synchronized void startGateway() {
+        GatewayOptions options = gatewayOptions;
+        if (options != null && !closing) {
+            gateway = bindPort("sql-port", () -> new GatewayRole(options, resources, transport, controller, registry));
+        }
+    }
+
+    private synchronized void stopGateway() {
+        GatewayRole running = gateway;
+        gateway = null;
+        if (running != null) {
+            running.close();
+        }
+    }
+
+    /** The gateway's sessions and caches, such as its reserved sequence values, may derive from entries that the log has lost. */
+    private synchronized void resetAfterOverride() {
+        LOGGER.warn(
+                "an operator has overridden the rejoin gate, so this node discards what it has cached from the log");
+        boolean hadGateway = gateway != null;
+        stopGateway();
+        controller.resetAfterOverride();
+        if (hadGateway) {
+            startGateway();
+        }
     }
 
     private void registerGauges() {
@@ -182,8 +171,14 @@ final class NodeServer implements AutoCloseable {
     }
 
     private void exchangeHeartbeat() {
-        Heartbeat.Response response =
-                controller.sendHeartbeat(listPartitionStatuses(), coordinator == null ? null : coordinator.getStatus());
+        if (controller.getLeaderClient().hasStopped()) {
+            resetAfterOverride();
+        }
+        GatewayRole running = gateway;
+        Heartbeat.Response response = controller.sendHeartbeat(
+                worker == null ? 0 : worker.getTopologyVersion(),
+                listPartitionStatuses(),
+                running == null ? null : running.getStatus());
         if (response == null) {
             if (logId != null && controller.findReplacementLogId(logId) instanceof String replacementLogId) {
                 directory.checkLogId(replacementLogId);
@@ -222,7 +217,12 @@ final class NodeServer implements AutoCloseable {
         String logReason = log == null ? null : log.findCatchUpReason();
         Topology topology = controller.getTopology();
         Topology.Node assigned = topology.nodes().get(config.id());
-        if (outageReason != null || assigned == null || (coordinator != null && !coordinator.isReady())) {
+        GatewayRole running = gateway;
+        boolean isGatewayReady = gatewayOptions == null
+                || (running != null
+                        && running.isReady()
+                        && !controller.getLeaderClient().hasStopped());
+        if (outageReason != null || assigned == null || !isGatewayReady) {
             return createStatus(
                     State.STARTING,
                     logReason != null ? logReason : Objects.requireNonNullElse(outageReason, "joining"));

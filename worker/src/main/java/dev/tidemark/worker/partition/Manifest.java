@@ -48,11 +48,16 @@ public record Manifest(
         }
 
         Layer openLayer(RunDirectory directory, KeyspaceOptions options) {
-            List<Run> runs = runIds.stream().map(directory::openRun).toList();
-            return isDelta
-                    ? new DeltaLayer(runs, options, maxTimestamp)
-                    : new RunLayer(
-                            runs.getFirst(), runs.size() > 1 ? runs.getLast() : null, minTimestamp, maxTimestamp);
+            return isDelta ? new DeltaLayer(openRuns(directory), options, maxTimestamp) : openRunLayer(directory);
+        }
+
+        RunLayer openRunLayer(RunDirectory directory) {
+            List<Run> runs = openRuns(directory);
+            return new RunLayer(runs.getFirst(), runs.size() > 1 ? runs.getLast() : null, minTimestamp, maxTimestamp);
+        }
+
+        private List<Run> openRuns(RunDirectory directory) {
+            return runIds.stream().map(directory::openRun).toList();
         }
     }
 

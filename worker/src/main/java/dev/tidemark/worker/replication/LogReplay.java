@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Replays the log into one replica, on the calling thread, until it can join the {@link SharedFollower}. */
 record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
@@ -18,15 +19,16 @@ record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
     private static final int MAX_SPEEDUP_AT_HEAD = 2;
     private static final int MIN_IDLE_DIVISOR_AT_HEAD = 10;
 
-    /** Returns false if the log no longer has the next entry. Otherwise it ends when caught up, or when told to stop. */
-    boolean catchUp(PartitionReplica replica, BooleanSupplier shouldStop) throws InterruptedException {
+    /** Returns the batch with which the log has refused to continue the replica, or null when it has caught up or is told to stop. */
+    LogFeed.@Nullable Batch catchUp(PartitionReplica replica, BooleanSupplier shouldStop) throws InterruptedException {
         List<PartitionReplica> replicas = List.of(replica);
         try (LogFeed.Cursor cursor = feed.openCursor(replica.getAppliedTimestamp(), Set.of(replica.getPartition()))) {
             Window window = new Window(replica.getAppliedTimestamp());
             while (!shouldStop.getAsBoolean()) {
                 long pollStartNanos = System.nanoTime();
-                if (!(cursor.poll(POLL_TIMEOUT_MILLIS) instanceof LogFeed.Batch.Entries(List<LogEntry> entries))) {
-                    return false;
+                LogFeed.Batch batch = cursor.poll(POLL_TIMEOUT_MILLIS);
+                if (!(batch instanceof LogFeed.Batch.Entries(List<LogEntry> entries))) {
+                    return batch;
                 }
                 window.idleNanos += System.nanoTime() - pollStartNanos;
                 entries.forEach(entry -> applier.applyEntry(entry, replicas));
@@ -47,7 +49,7 @@ record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
                 }
             }
         }
-        return true;
+        return null;
     }
 
     /** Recognizes the head of the log when no other replica marks it. A mistake only makes reads wait. */

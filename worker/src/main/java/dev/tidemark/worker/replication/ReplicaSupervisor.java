@@ -1,12 +1,17 @@
 package dev.tidemark.worker.replication;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.FailStop;
+import dev.tidemark.log.LogFeed;
 import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.worker.partition.CheckpointRollback;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.CorruptDataException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -126,12 +131,14 @@ public final class ReplicaSupervisor {
     /** Returns when the supervisor must stop, or has tried to replace a replica that the log has left behind. */
     private void runReplica() throws IOException, InterruptedException {
         PartitionReplica replica = PartitionReplica.open(partition, directory, context.pools());
+        LogFeed.Batch refusal;
         try (replica) {
             phase = new Phase(PartitionStatus.State.CATCHING_UP, replica, 0);
             BooleanSupplier shouldStop =
                     () -> stopRequest.isDone() || replica.getFailure().isDone();
             LogReplay replay = new LogReplay(context.feed(), context.applier(), context.follower());
-            if (replay.catchUp(replica, shouldStop) && !shouldStop.getAsBoolean()) {
+            refusal = replay.catchUp(replica, shouldStop);
+            if (refusal == null && !shouldStop.getAsBoolean()) {
                 serveReads(replica);
             }
             phase = new Phase(PartitionStatus.State.COPYING, null, 0);
@@ -142,8 +149,28 @@ public final class ReplicaSupervisor {
                 replica.writeCheckpoint();
             }
         }
-        if (!stopRequest.isDone() && !copyCheckpoint(replica.getAppliedTimestamp())) {
+        if (refusal instanceof LogFeed.Batch.Diverged(long _, Bytes state)) {
+            rollBackCheckpoint(ClusterState.decode(state));
+        } else if (!stopRequest.isDone() && !copyCheckpoint(replica.getAppliedTimestamp())) {
             Thread.sleep(COPY_RETRY_DELAY_MILLIS);
+        }
+    }
+
+    private void rollBackCheckpoint(ClusterState survivingState) throws IOException {
+        LOGGER.warn(
+                "partition {} discards its changes after timestamp {}, which the log has lost",
+                partition,
+                survivingState.lastTimestamp());
+        String obstacle = CheckpointRollback.tryRollBack(directory, survivingState);
+        if (obstacle != null) {
+            Path target = Files.createTempDirectory(context.directory(), DIRECTORY_PREFIX + partition + ".diverged-");
+            Directories.replaceDirectory(directory, target);
+            LOGGER.error(
+                    "partition {} cannot return to the end of the surviving log, because {}. Its files are kept in {}. If neither the log"
+                            + " nor another replica can supply it, restore a backup into a new cluster",
+                    partition,
+                    obstacle,
+                    target);
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +116,12 @@ public final class SharedFollower implements AutoCloseable {
         switch (batch) {
             case LogFeed.Batch.Entries(List<LogEntry> entries) -> {
                 for (LogEntry entry : entries) {
+                    // A member is inside an entry only if it has applied entries that the log has lost.
+                    if (releaseMembers(
+                            replicas,
+                            applied -> applied > entry.previousTimestamp() && applied < entry.lastTimestamp())) {
+                        return;
+                    }
                     applier.applyEntry(entry, replicas);
                     waiters.setFrontier(entry.lastTimestamp());
                 }
@@ -122,17 +129,25 @@ public final class SharedFollower implements AutoCloseable {
                     replicas.forEach(PartitionReplica::checkpointIfDue);
                 }
             }
-            case LogFeed.Batch.Truncated _ -> {
+            case LogFeed.Batch.Truncated _, LogFeed.Batch.Diverged _ -> {
                 long oldestTimestamp = getOldestTimestamp(replicas);
-                for (PartitionReplica replica : replicas) {
-                    if (replica.getAppliedTimestamp() == oldestTimestamp) {
-                        Runnable listener = Objects.requireNonNull(truncationListeners.get(replica));
-                        removeReplica(replica);
-                        listener.run();
-                    }
-                }
+                releaseMembers(replicas, applied -> applied == oldestTimestamp);
             }
         }
+    }
+
+    /** Returns to their supervisors the members whose applied timestamp the log does not continue, and returns whether there were any. */
+    private boolean releaseMembers(List<PartitionReplica> replicas, LongPredicate isNotContinued) {
+        boolean hasReleased = false;
+        for (PartitionReplica replica : replicas) {
+            if (isNotContinued.test(replica.getAppliedTimestamp())) {
+                Runnable listener = Objects.requireNonNull(truncationListeners.get(replica));
+                removeReplica(replica);
+                listener.run();
+                hasReleased = true;
+            }
+        }
+        return hasReleased;
     }
 
     private static long getOldestTimestamp(List<PartitionReplica> replicas) {

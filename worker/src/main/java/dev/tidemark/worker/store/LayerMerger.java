@@ -37,6 +37,20 @@ final class LayerMerger {
         }
     }
 
+    /** Returns a copy of {@code layer} without the versions after {@code lastTimestamp}. */
+    static RunLayer copyVersionsUpTo(RunDirectory directory, RunLayer layer, long lastTimestamp) {
+        boolean hasBloomFilter = layer.newest().getSummary().bloomWordCount() > 0;
+        try (LayerWriter writer = new LayerWriter(directory, hasBloomFilter ? layer.getEntryCount() : 0)) {
+            Cursor versions = layer.openCursor(0);
+            for (boolean found = versions.seek(Cursor.NO_BYTES); found; found = versions.next()) {
+                if (versions.timestamp <= lastTimestamp) {
+                    writer.appendEntry(versions, versions.timestamp);
+                }
+            }
+            return writer.finishLayer(layer.minTimestamp(), lastTimestamp);
+        }
+    }
+
     private void writeVersions(List<Layer> inputs, boolean discardsTombstones, LayerWriter writer) {
         MergeCursor versions = new MergeCursor(
                 inputs.stream().map(layer -> layer.openCursor(since)).toList());

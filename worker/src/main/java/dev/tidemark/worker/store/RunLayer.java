@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param superseded the other versions, if there are any
  */
 public record RunLayer(Run newest, @Nullable Run superseded, long minTimestamp, long maxTimestamp) implements Layer {
+    /** Writes a copy of this layer without the versions after {@code lastTimestamp}. */
+    public RunLayer copyVersionsUpTo(RunDirectory directory, long lastTimestamp) {
+        return LayerMerger.copyVersionsUpTo(directory, this, lastTimestamp);
+    }
+
     @Override
     public long getMinTimestamp() {
         return minTimestamp;

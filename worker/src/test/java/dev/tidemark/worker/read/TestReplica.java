@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tidemark.commit.change.EncodedChanges;
+import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.WorkerProtocol;
@@ -15,6 +16,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.partition.BackgroundPools;
+import dev.tidemark.worker.partition.CheckpointRollback;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
@@ -53,6 +55,16 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
     void restart() throws IOException {
         replica.close();
         replica = PartitionReplica.open(0, directory, pools);
+    }
+
+    /** Writes a checkpoint, and returns the result of {@link CheckpointRollback#tryRollBack} on it. */
+    @Nullable
+    String tryRollBack(ClusterState state) throws IOException {
+        replica.writeCheckpoint();
+        replica.close();
+        String obstacle = CheckpointRollback.tryRollBack(directory, state);
+        replica = PartitionReplica.open(0, directory, pools);
+        return obstacle;
     }
 
     /** Applies {@code log} and {@code horizon}, runs the merges that are then due, and deletes their inputs. */

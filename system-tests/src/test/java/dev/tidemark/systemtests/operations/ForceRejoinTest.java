@@ -1,0 +1,83 @@
+package dev.tidemark.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.server.local.LocalNode;
+import dev.tidemark.server.node.NodeStatus;
+import dev.tidemark.systemtests.fixture.Queries;
+import dev.tidemark.systemtests.fixture.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ForceRejoinTest {
+    /** Node 1 keeps running with what it has cached from the lost entries, and node 2 restarts from a checkpoint that contains them. */
+    @Test
+    void continuesFromTheSurvivingLogWhenOtherNodesAreAhead() throws Exception {
+        Set<Role> serving = Set.of(Role.GATEWAY, Role.WORKER);
+        Set<Role> log = Set.of(Role.LOG);
+        try (TestCluster cluster = TestCluster.start(List.of(serving, serving, log, log, log), false, "partitions=2")) {
+            execute(cluster, 1, "CREATE TABLE events (id bigint GENERATED ALWAYS AS IDENTITY, amount int)");
+            execute(cluster, 1, "CREATE TABLE accounts (id int PRIMARY KEY, balance int)");
+            execute(cluster, 1, "CREATE INDEX ON accounts (balance)");
+            execute(cluster, 1, "INSERT INTO accounts SELECT n, 1 FROM generate_series(1, 100) n");
+            // Without node 4, a commit proves that node 3 has everything so far.
+            cluster.killNodes(4);
+            execute(cluster, 1, "UPDATE accounts SET balance = 2");
+            cluster.startStoppedNodes();
+            cluster.killNodes(3);
+            execute(cluster, 1, "INSERT INTO events (amount) VALUES (0)");
+            execute(cluster, 1, "UPDATE accounts SET balance = 3 WHERE id <= 50");
+            execute(cluster, 1, "CREATE TABLE lost AS SELECT 1 AS id");
+            assertThat(queryLong(cluster, 2, "SELECT count(*) FROM lost")).isOne();
+            LocalNode.stopAll(List.of(cluster.getLocalCluster().getNode(2)));
+            cluster.wipeNode(4);
+            cluster.wipeNode(5);
+            for (int nodeId = 2; nodeId <= 5; nodeId++) {
+                cluster.launchNode(nodeId);
+            }
+            TestCluster.waitUntil(
+                    "the log replicas wait for an operator",
+                    () -> cluster.describeNodes().stream()
+                                    .filter(node -> node.detail().contains("override"))
+                                    .count()
+                            == 3);
+
+            for (int nodeId = 3; nodeId <= 4; nodeId++) {
+                cluster.runClusterCommand("force-rejoin", "--accept-data-loss", nodeId)
+                        .getSuccessfulOutput();
+            }
+            TestCluster.waitUntil(
+                    "all nodes serve",
+                    () -> cluster.describeNodes().stream().allMatch(node -> node.state() == NodeStatus.State.SERVING));
+
+            execute(cluster, 2, "CREATE TABLE lost (name text)");
+            for (int nodeId = 1; nodeId <= 2; nodeId++) {
+                execute(cluster, nodeId, "INSERT INTO events (amount) SELECT generate_series(1, 5)");
+                assertThat(queryLong(cluster, nodeId, "SELECT count(*) FROM accounts WHERE balance = 2"))
+                        .isEqualTo(100);
+                assertThat(queryLong(cluster, nodeId, "SELECT sum(balance) FROM accounts"))
+                        .isEqualTo(200);
+                assertThat(queryLong(cluster, nodeId, "SELECT count(name) FROM lost"))
+                        .isZero();
+            }
+            assertThat(queryLong(cluster, 1, "SELECT count(DISTINCT id) FROM events"))
+                    .isEqualTo(10);
+        }
+    }
+
+    private static void execute(TestCluster cluster, int nodeId, String sql) throws SQLException {
+        try (Connection connection = cluster.connect(nodeId)) {
+            Queries.executeAll(connection, sql);
+        }
+    }
+
+    private static long queryLong(TestCluster cluster, int nodeId, String sql) throws SQLException {
+        try (Connection connection = cluster.connect(nodeId)) {
+            return Queries.readLong(connection, sql);
+        }
+    }
+}
