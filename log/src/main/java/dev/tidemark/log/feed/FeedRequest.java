@@ -1,6 +1,7 @@
 package dev.tidemark.log.feed;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 
@@ -14,4 +15,7 @@ record FeedRequest(long afterTimestamp, long nextIndex, Bytes partitions) {
     static final Endpoint<FeedRequest, FeedResponse> ENDPOINT = Endpoint.of(
                     "log.feed", Lane.FEED, FeedRequest.class, FeedResponse.class)
             .withCompression();
+
+    /** Answered at once, on the connection of {@link #ENDPOINT}, and so after every response that is already on its way. */
+    static final Endpoint<Empty, Empty> PING = Endpoint.of("log.feed.ping", Lane.FEED, Empty.class, Empty.class);
 }

@@ -29,4 +29,8 @@ record FeedResponse(
             boolean isOverloaded) {
         this(entries, nextIndex, isTruncated, leader, isOverloaded, null);
     }
+
+    long getEntryBytes() {
+        return entries.stream().mapToLong(EntryFormat::getEncodedBytes).sum();
+    }
 }

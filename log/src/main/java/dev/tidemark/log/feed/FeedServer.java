@@ -8,7 +8,9 @@ import dev.tidemark.log.store.LogSnapshot;
 import dev.tidemark.log.store.SegmentLog;
 import dev.tidemark.log.store.StoredEntry;
 import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.ResponseBudget;
 import dev.tidemark.transport.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +38,14 @@ public final class FeedServer implements AutoCloseable {
     private static final int MAX_LEADER_CURSOR_COUNT = 6;
 
     private static final int READER_THREAD_COUNT = 4;
+    private static final long MAX_UNSENT_BYTES = 64 << 20;
+    private static final Duration UNSENT_TIMEOUT = Duration.ofSeconds(1);
 
     private final SegmentLog log;
     private final NodeAddress localAddress;
     private final Supplier<@Nullable NodeAddress> leader;
+    private final ResponseBudget<FeedResponse> responseBudget =
+            new ResponseBudget<>(MAX_UNSENT_BYTES, UNSENT_TIMEOUT, FeedResponse::getEntryBytes);
     private final Semaphore pollPermits = new Semaphore(MAX_POLL_COUNT);
     private final ExecutorService readers = Executors.newFixedThreadPool(
             READER_THREAD_COUNT,
@@ -58,7 +64,8 @@ public final class FeedServer implements AutoCloseable {
         this.localAddress = transport.getLocalAddress();
         this.leader = leader;
         acceptedEntries = new AcceptedEntries(log, 0, 0);
-        transport.register(FeedRequest.ENDPOINT, this::handleRequest);
+        transport.register(FeedRequest.ENDPOINT, this::handleRequest, responseBudget);
+        transport.register(FeedRequest.PING, CompletableFuture::completedFuture);
     }
 
     /** Adds the next accepted entry. Only the state machine thread may call this. */
@@ -135,6 +142,9 @@ public final class FeedServer implements AutoCloseable {
             return;
         }
         try {
+            if (mayBlock) {
+                responseBudget.awaitCapacity();
+            }
             switch (acceptedEntries.readEntries(poll.request(), mayBlock)) {
                 case AcceptedEntries.Read.Found(List<LogEntry> entries, long nextIndex) ->
                     poll.response().complete(new FeedResponse(entries, nextIndex, false, leader.get(), isOverloaded));
@@ -142,7 +152,7 @@ public final class FeedServer implements AutoCloseable {
                     poll.response().complete(new FeedResponse(List.of(), 0, true, leader.get(), false));
                 case AcceptedEntries.Read.WouldBlock() -> readers.execute(() -> servePoll(poll, true, isOverloaded));
             }
-        } catch (RuntimeException failure) {
+        } catch (RuntimeException | InterruptedException failure) {
             poll.response().completeExceptionally(failure);
         }
     }

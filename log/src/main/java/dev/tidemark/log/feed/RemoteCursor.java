@@ -2,6 +2,7 @@ package dev.tidemark.log.feed;
 
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.LogFeed;
+import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.util.ArrayList;
@@ -23,17 +24,22 @@ import org.jspecify.annotations.Nullable;
  * Keeps one long poll open, on the replica that {@link SourceSelector} prefers, and prefetches a bounded number of bytes.
  *
  * <p>The log grows at least every 50 ms, so a longer silence means that the replica is dead, paused, cut off or
- * lagging. The cursor then hedges: it polls all replicas and continues with the first that delivers. No request is
- * abandoned early, so a large response still arrives over a slow link.
+ * lagging. The cursor then hedges: it polls all replicas and continues with the first that delivers. On a slow link,
+ * duplicates would displace the entries, so it waits longer after a slow transfer and repeats no request whose response may be on its way.
  */
 final class RemoteCursor implements LogFeed.Cursor {
     private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    /** A request that is this old may be lost, so its replica may be polled again. */
-    private static final long RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** The duration of a smaller response says nothing about the link. */
+    private static final long MIN_TIMED_RESPONSE_BYTES = 256 << 10;
+
+    private static final long MAX_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** A request that is this old counts as lost if a later ping overtakes it. */
+    private static final long PING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** How long the other replicas have to deliver an entry that one replica has discarded. */
     private static final long TRUNCATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final long REQUEST_TIMEOUT_MILLIS = 20_000;
+    private static final long REQUEST_TIMEOUT_MILLIS = 600_000;
+    private static final long PING_TIMEOUT_MILLIS = 5_000;
     private static final long MAX_PREFETCH_BYTES = 16L << 20;
     /** A worker that restarts has one cursor for each of its partitions. */
     private static final long MAX_PREFETCH_BYTES_PER_PARTITION = 2L << 20;
@@ -47,6 +53,7 @@ final class RemoteCursor implements LogFeed.Cursor {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition batchAvailable = lock.newCondition();
     private final Map<NodeAddress, Attempt> openAttempts = new HashMap<>();
+    private final Map<NodeAddress, Long> lastPingNanos = new HashMap<>();
     private final SourceSelector selector;
     private final Set<NodeAddress> truncatedReplicas = new HashSet<>();
     private List<LogEntry> prefetchedEntries = new ArrayList<>();
@@ -54,6 +61,7 @@ final class RemoteCursor implements LogFeed.Cursor {
     private FeedRequest position;
     private @Nullable NodeAddress source;
     private long waitStartNanos = System.nanoTime();
+    private long hedgeDelayNanos = HEDGE_DELAY_NANOS;
     private long truncationStartNanos;
     /** Why no further entry follows, or null. */
     private LogFeed.@Nullable Batch finalBatch;
@@ -122,6 +130,7 @@ final class RemoteCursor implements LogFeed.Cursor {
     void runTick() {
         List<NodeAddress> candidates = replicas.get();
         List<@Nullable Attempt> attempts = new ArrayList<>();
+        List<Attempt> overdueAttempts = new ArrayList<>();
         lock.lock();
         try {
             long nowNanos = System.nanoTime();
@@ -135,16 +144,25 @@ final class RemoteCursor implements LogFeed.Cursor {
             if (isClosed || finalBatch != null) {
                 return;
             }
-            boolean isHedging = !openAttempts.containsKey(source) || nowNanos - waitStartNanos > HEDGE_DELAY_NANOS;
+            boolean isHedging = !openAttempts.containsKey(source) || nowNanos - waitStartNanos > hedgeDelayNanos;
             for (NodeAddress candidate : candidates) {
-                if (isHedging || (selector.isProbeDue(candidate, nowNanos) && !openAttempts.containsKey(candidate))) {
-                    attempts.add(prepareAttempt(candidate));
+                Attempt open = openAttempts.get(candidate);
+                if (open == null) {
+                    if (isHedging
+                            || (hedgeDelayNanos == HEDGE_DELAY_NANOS && selector.isProbeDue(candidate, nowNanos))) {
+                        attempts.add(prepareAttempt(candidate));
+                    }
+                } else if (nowNanos - open.startNanos() > PING_DELAY_NANOS
+                        && nowNanos - lastPingNanos.getOrDefault(candidate, open.startNanos()) > PING_DELAY_NANOS) {
+                    lastPingNanos.put(candidate, nowNanos);
+                    overdueAttempts.add(open);
                 }
             }
         } finally {
             lock.unlock();
         }
         attempts.forEach(this::sendAttempt);
+        overdueAttempts.forEach(this::sendPing);
         TICK_EXECUTOR.execute(this::runTick);
     }
 
@@ -153,12 +171,20 @@ final class RemoteCursor implements LogFeed.Cursor {
             return null;
         }
         Attempt attempt = new Attempt(replica, position, System.nanoTime());
-        Attempt previous = openAttempts.get(replica);
-        if (previous != null && attempt.startNanos() - previous.startNanos() < RESEND_DELAY_NANOS) {
-            return null;
-        }
-        openAttempts.put(replica, attempt);
-        return attempt;
+        return openAttempts.putIfAbsent(replica, attempt) == null ? attempt : null;
+    }
+
+    private void sendPing(Attempt overdue) {
+        transport
+                .call(overdue.replica(), FeedRequest.PING, Empty.INSTANCE, PING_TIMEOUT_MILLIS)
+                .thenRun(() -> {
+                    lock.lock();
+                    try {
+                        openAttempts.remove(overdue.replica(), overdue);
+                    } finally {
+                        lock.unlock();
+                    }
+                });
     }
 
     /** A local replica responds on the calling thread, so this runs outside the lock, and loops instead of recursing. */
@@ -215,12 +241,15 @@ final class RemoteCursor implements LogFeed.Cursor {
             if (response.entries().isEmpty() || finalBatch != null) {
                 return null;
             }
-            if (source != null && !source.equals(replica) && nowNanos - waitStartNanos > HEDGE_DELAY_NANOS) {
+            if (source != null && !source.equals(replica) && nowNanos - waitStartNanos > hedgeDelayNanos) {
                 selector.avoidReplica(source, nowNanos);
             }
             if (response.isOverloaded()) {
                 selector.avoidReplica(replica, nowNanos);
             }
+            hedgeDelayNanos = response.getEntryBytes() < MIN_TIMED_RESPONSE_BYTES
+                    ? HEDGE_DELAY_NANOS
+                    : Math.clamp(2 * (nowNanos - attempt.startNanos()), HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
             acceptEntries(response);
             NodeAddress preferred = selector.selectSource(replicas.get(), response.leader(), replica);
             source = openAttempts.containsKey(preferred) ? replica : preferred;

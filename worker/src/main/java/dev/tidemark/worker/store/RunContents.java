@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -86,6 +87,8 @@ sealed interface RunContents {
     /**
      * A memory-mapped file. A page fault normally reads megabytes around the page, which suits a scan but lets look-ups evict
      * all that is cached. A large file is therefore mapped twice, and {@code segment} reads single pages.
+     *
+     * <p>Linux allows a process 65,530 mappings by default, so small files are copied to native memory instead.
      */
     record Mapped(Arena arena, MemorySegment segment, MemorySegment scanSegment) implements RunContents {
         private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
@@ -100,11 +103,26 @@ sealed interface RunContents {
         private static final long MAX_PAUSE_NANOS = 25_000_000;
         private static final long MIN_RANDOM_ACCESS_BYTES = 4 << 20;
 
+        /** A mapping would occupy a whole page anyway. */
+        private static final long MAX_ALWAYS_COPIED_BYTES = 4 << 10;
+        /** The C library gives each larger allocation a mapping of its own. */
+        private static final long MAX_COPIED_BYTES = 120 << 10;
+
+        private static final int MAX_MAPPED_SMALL_FILE_COUNT = 8_192;
+        private static final AtomicInteger MAPPED_SMALL_FILE_COUNT = new AtomicInteger();
+
         @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
         static Mapped mapFile(Path file) throws IOException {
             // Linux ignores a request to write back the mapping of a file that was not opened for writing.
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
                 Arena arena = Arena.ofShared();
+                boolean isSmall = channel.size() <= MAX_COPIED_BYTES;
+                if (channel.size() <= MAX_ALWAYS_COPIED_BYTES
+                        || (isSmall && MAPPED_SMALL_FILE_COUNT.get() >= MAX_MAPPED_SMALL_FILE_COUNT)) {
+                    MemorySegment copy = arena.allocateFrom(ValueLayout.JAVA_BYTE, Files.readAllBytes(file));
+                    return new Mapped(arena, copy, copy);
+                }
+                MAPPED_SMALL_FILE_COUNT.addAndGet(isSmall ? 1 : 0);
                 MemorySegment scanSegment = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
                 if (channel.size() < MIN_RANDOM_ACCESS_BYTES) {
                     return new Mapped(arena, scanSegment, scanSegment);
@@ -152,6 +170,7 @@ sealed interface RunContents {
 
         @Override
         public void close() {
+            MAPPED_SMALL_FILE_COUNT.addAndGet(segment.isMapped() && segment.byteSize() <= MAX_COPIED_BYTES ? -1 : 0);
             arena.close();
         }
     }
