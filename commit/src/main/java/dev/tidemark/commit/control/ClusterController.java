@@ -204,8 +204,11 @@ public final class ClusterController {
 
     private void advanceTopology(Topology topology, NodeHealth health) {
         Map<Integer, Node> nodes = new TreeMap<>(topology.nodes());
-        receipts.forEach((nodeId, receipt) ->
-                nodes.putIfAbsent(nodeId, receipt.heartbeat().node()));
+        // A node's roles can only have grown, or its heartbeat was refused. A drained node stays drained.
+        receipts.forEach((nodeId, receipt) -> nodes.merge(
+                nodeId,
+                receipt.heartbeat().node(),
+                (known, configured) -> known.roles().isEmpty() ? known : configured));
         long workerVersion = health.getMaxWorkerTopologyVersion();
         if (workerVersion > topology.version() && topology.getPartitionCount() > 0) {
             // An override has lost topologies, and workers ignore versions that they have passed.

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The periodic report of one node.
  *
- * @param node the node as it is configured, which registers it if the topology lacks its id
+ * @param node the node as it is configured, which registers it, or its added roles
  * @param topologyVersion the version of the topology that the node knows
  * @param workerTopologyVersion the version that its worker has stored, which may be one that the log has lost
  */

@@ -121,6 +121,24 @@ class ReplicaRemovalTest {
         assertThat(cluster.proposedTopology.replicas().get(partition)).containsExactlyInAnyOrder(1, 2, 3, 4);
     }
 
+    @Test
+    void registersAnAddedRoleUnlessTheNodeIsDrained() {
+        SimulatedController cluster = startCluster(3);
+        FakeNode node = cluster.addNode(EnumSet.of(Role.GATEWAY));
+        cluster.runFor(ofSeconds(1));
+
+        cluster.nodes.put(
+                4,
+                cluster
+                .new FakeNode(new Topology.Node(4, node.identity.address(), EnumSet.of(Role.GATEWAY, Role.WORKER))));
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.listPartitionCounts()).containsOnly(9);
+
+        cluster.controller.assignRoles(new AssignRoles(4, Set.of()));
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.listPartitionCounts()).containsExactly(12, 12, 12, 0);
+    }
+
     @Property(tries = 15, seed = "1")
     void removesOnlyBesideDurableReplicasUnderRandomDelays(@ForAll long seed) {
         Random random = new Random(seed);

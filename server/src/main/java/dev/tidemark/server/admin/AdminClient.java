@@ -41,6 +41,7 @@ public final class AdminClient implements AutoCloseable {
     private static final long FIRST_CALL_TIMEOUT_MILLIS = 2_500;
 
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(4);
     private static final int OWN_NODE_ID = 0;
     private static final NodeAddress OWN_ADDRESS = new NodeAddress("admin", 0);
 
@@ -78,6 +79,15 @@ public final class AdminClient implements AutoCloseable {
                         configs.get(index),
                         statuses.get(configs.get(index).address())))
                 .toList();
+    }
+
+    /** Waits for a leader for about as long as a failover takes. */
+    boolean hasLeader() {
+        return Polling.waitUntil(
+                FAILOVER_TIMEOUT,
+                () -> leader.call(ControlProtocol.GET_REPORT, Empty.INSTANCE, FIRST_CALL_TIMEOUT_MILLIS)
+                        .handle((_, failure) -> failure == null)
+                        .join());
     }
 
     public ClusterReport getReport() {

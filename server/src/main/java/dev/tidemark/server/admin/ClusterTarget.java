@@ -9,9 +9,11 @@ import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -43,10 +45,34 @@ public final class ClusterTarget extends LocalTarget {
         throw new OperatorException("name the node either by its id or by --config");
     }
 
-    /** Without a log leader, the other nodes of a cluster on separate machines are unknown, so this then fails. */
+    /** Without a log leader, the other nodes of a cluster on separate machines are unknown, so only those in the file are asked. */
     List<NodeSummary> describeNodes(AdminClient client) {
         if (configFile == null) {
             return client.describeNodes(getCluster().getNodes());
+        }
+        NodeConfig config = loadConfig(null);
+        List<NodeAddress> addresses = Stream.concat(config.listKnownLogReplicas().stream(), Stream.of(config.address()))
+                .distinct()
+                .toList();
+        if (!client.hasLeader()) {
+            Map<NodeAddress, NodeStatus> known = client.queryNodes(addresses, NodeStatus.ENDPOINT, Empty.INSTANCE);
+            List<NodeAddress> silent = addresses.stream()
+                    .filter(address -> !known.containsKey(address))
+                    .toList();
+            if (known.isEmpty()) {
+                throw new OperatorException("no log leader is reachable, and %s do not answer", silent);
+            }
+            System.err.println("no log leader answers, so other nodes are unknown"
+                    + (silent.isEmpty() ? "" : "; " + silent + " do not answer"));
+            return known.entrySet().stream()
+                    .map(entry -> NodeSummary.describeRemote(
+                            new Topology.Node(
+                                    entry.getValue().id(),
+                                    entry.getKey(),
+                                    entry.getValue().roles()),
+                            entry.getValue()))
+                    .sorted(Comparator.comparingInt(NodeSummary::id))
+                    .toList();
         }
         Collection<Topology.Node> nodes =
                 new TreeMap<>(client.getReport().topology().nodes()).values();

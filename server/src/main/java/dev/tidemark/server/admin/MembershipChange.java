@@ -48,7 +48,12 @@ public final class MembershipChange {
     public void waitUntilJoined(int nodeId) {
         followNode(nodeId, report -> {
             Topology.Node node = report.topology().nodes().get(nodeId);
+            ClusterReport.NodeReport contact = report.nodes().get(nodeId);
             return node != null
+                    && contact != null
+                    && contact.isLive()
+                    && (node.roles().isEmpty()
+                            || node.roles().equals(contact.heartbeat().node().roles()))
                     && (!node.roles().contains(Role.WORKER) || report.balanced())
                     && (!node.roles().contains(Role.LOG) || report.logReplicas().contains(node.address()));
         });
@@ -94,8 +99,13 @@ public final class MembershipChange {
         return "%d of %d partition replicas serve".formatted(servingCount, replicaCount);
     }
 
-    private static boolean isLogReplica(ClusterReport report, int nodeId) {
+    static boolean isLogReplica(ClusterReport report, int nodeId) {
         Topology.Node node = report.topology().nodes().get(nodeId);
-        return node != null && report.logReplicas().contains(node.address());
+        // Another node may have taken the address of a drained one.
+        return node != null
+                && report.logReplicas().contains(node.address())
+                && report.topology().listNodes(Role.LOG).stream()
+                        .noneMatch(
+                                other -> other.id() != nodeId && other.address().equals(node.address()));
     }
 }

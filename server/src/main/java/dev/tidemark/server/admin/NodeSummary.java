@@ -43,7 +43,8 @@ public record NodeSummary(
     static NodeSummary describeRemote(Topology.Node node, @Nullable NodeStatus status) {
         List<String> roles = NodeConfig.formatRoles(node.roles());
         NodeAddress address = node.address();
-        if (status == null) {
+        // Another node may have taken the address of a drained one.
+        if (status == null || status.id() != node.id()) {
             NodeStatus.State state = roles.isEmpty() ? NodeStatus.State.REMOVED : NodeStatus.State.UNREACHABLE;
             return new NodeSummary(
                     node.id(), null, roles, null, null, false, state, address.host(), address.port(), null, "");

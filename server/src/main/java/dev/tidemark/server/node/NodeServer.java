@@ -232,6 +232,9 @@ final class NodeServer implements AutoCloseable {
             return createStatus(
                     partitions.isEmpty() && !controller.isLogReplica() ? State.REMOVED : State.DRAINING, "");
         }
+        if (!assigned.roles().containsAll(config.roles())) {
+            return createStatus(State.CATCHING_UP, "its added roles are not registered yet");
+        }
         if (logReason != null) {
             return createStatus(State.CATCHING_UP, logReason);
         }
@@ -248,6 +251,8 @@ final class NodeServer implements AutoCloseable {
 
     private NodeStatus createStatus(State state, String detail) {
         return new NodeStatus(
+                config.id(),
+                config.roles(),
                 ProcessHandle.current().pid(),
                 state,
                 detail,

@@ -1,17 +1,28 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * What a node says about itself. It needs no other node to answer.
  *
+ * @param roles as configured
  * @param detail what the node is waiting for, or empty
  */
 public record NodeStatus(
-        long pid, State state, String detail, boolean logLeader, int sqlPort, int httpPort, String dataDirectory) {
+        int id,
+        Set<Topology.Role> roles,
+        long pid,
+        State state,
+        String detail,
+        boolean logLeader,
+        int sqlPort,
+        int httpPort,
+        String dataDirectory) {
     public static final Endpoint<Empty, NodeStatus> ENDPOINT =
             Endpoint.of("node.get-status", Lane.CONTROL, Empty.class, NodeStatus.class);
 

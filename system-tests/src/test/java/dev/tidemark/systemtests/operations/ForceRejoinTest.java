@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.node.NodeStatus;
+import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -45,6 +47,13 @@ class ForceRejoinTest {
                                     .filter(node -> node.detail().contains("override"))
                                     .count()
                             == 3);
+
+            Path configFile = cluster.getLocalCluster().getDirectory().resolve("conf/node-1.properties");
+            assertThat(CommandResult.runTidemark("cluster", "status", "--config", configFile)
+                            .getSuccessfulOutput())
+                    .as("the status of a remote cluster without a leader")
+                    .contains("waiting for ["
+                            + cluster.getLocalCluster().getNode(4).loadConfig().address());
 
             for (int nodeId = 3; nodeId <= 4; nodeId++) {
                 cluster.runClusterCommand("force-rejoin", "--accept-data-loss", nodeId)
