@@ -1,6 +1,7 @@
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.UUID;
@@ -39,6 +40,10 @@ public class SafeRetry {
                 update.getMoreResults();
                 return update.getUpdateCount();
             } catch (SQLException e) {
+                // An earlier attempt has committed, but its result rows are no longer available.
+                if ("TM001".equals(e.getSQLState())) {
+                    return readRowCount(url, requestId);
+                }
                 // After the last attempt, SELECT status FROM tidemark.outcome(requestId) settles the outcome.
                 if (attempt == MAX_ATTEMPTS || !isTransient(e.getSQLState())) {
                     throw e;
@@ -48,8 +53,18 @@ public class SafeRetry {
         }
     }
 
-    /** A lost connection (08), a conflict or unknown outcome (40), overload (53), or a node that is stopping or starting (57P). */
+    static int readRowCount(String url, String requestId) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(url);
+                PreparedStatement lookUp = connection.prepareStatement("SELECT row_count FROM tidemark.outcome(?)")) {
+            lookUp.setString(1, requestId);
+            ResultSet outcome = lookUp.executeQuery();
+            outcome.next();
+            return outcome.getInt(1);
+        }
+    }
+
+    /** A lost connection (08), a conflict or unknown outcome (40), overload (53000, 53300), or a node that is stopping or starting (57P). */
     static boolean isTransient(String sqlState) {
-        return sqlState != null && sqlState.matches("(08|40|53|57P).*");
+        return sqlState != null && sqlState.matches("(08|40|53000|53300|57P).*");
     }
 }

@@ -9,11 +9,13 @@ import psycopg
 MAX_ATTEMPTS = 10
 RETRY_DELAY_SECONDS = 0.5
 # A lost connection, a conflict or unknown outcome, overload, or a node that is stopping or starting.
-TRANSIENT_SQLSTATE_PREFIXES = ("08", "40", "53", "57P")
+TRANSIENT_SQLSTATE_PREFIXES = ("08", "40", "53000", "53300", "57P")
+# An earlier attempt has committed, but its result rows are no longer available.
+COMMITTED_SQLSTATE = "TM001"
 
 
 def deposit_amount(url, request_id, amount):
-    """Every attempt carries the same request_id, so at most one of them commits."""
+    """Every attempt carries the same request_id, so at most one of them commits. Returns the row count."""
     for attempt in range(1, MAX_ATTEMPTS + 1):
         try:
             with psycopg.connect(url, autocommit=True) as connection:
@@ -23,12 +25,22 @@ def deposit_amount(url, request_id, amount):
                     update = "UPDATE example_accounts SET balance = balance + %s WHERE id = 1"
                     cursor = connection.execute(update, [amount])
                 return cursor.rowcount
-        except psycopg.OperationalError as error:
-            is_transient = error.sqlstate is None or error.sqlstate.startswith(TRANSIENT_SQLSTATE_PREFIXES)
+        except psycopg.DatabaseError as error:
+            if error.sqlstate == COMMITTED_SQLSTATE:
+                return read_row_count(url, request_id)
+            if error.sqlstate is None:
+                is_transient = isinstance(error, psycopg.OperationalError)
+            else:
+                is_transient = error.sqlstate.startswith(TRANSIENT_SQLSTATE_PREFIXES)
             # After the last attempt, SELECT status FROM tidemark.outcome(request_id) settles the outcome.
             if attempt == MAX_ATTEMPTS or not is_transient:
                 raise
             time.sleep(RETRY_DELAY_SECONDS)
+
+
+def read_row_count(url, request_id):
+    with psycopg.connect(url, autocommit=True) as connection:
+        return connection.execute("SELECT row_count FROM tidemark.outcome(%s)", [request_id]).fetchone()[0]
 
 
 def main(url):

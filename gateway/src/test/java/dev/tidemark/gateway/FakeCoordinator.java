@@ -158,8 +158,8 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
     }
 
     @Override
-    public OutcomeHorizon purgeOutcomes(long timestamp, Cancellation cancellation) {
-        return new OutcomeHorizon(timestamp, 0, 0, 0);
+    public long purgeOutcomes(long timestamp, Cancellation cancellation) {
+        return timestamp;
     }
 
     @Override

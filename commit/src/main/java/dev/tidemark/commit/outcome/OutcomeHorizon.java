@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * refused from then on. Workers expire rows by their commit timestamp alone. That suffices because they keep rows for
  * {@link #MAX_ID_LEAD_MICROS} longer, and no id gets a row while it is further ahead than that.
  *
- * @param purgeTimestamp an administrator has discarded the permanent outcomes from before it
+ * @param purgeTimestamp a release up to 0.3.0 has discarded outcomes from before it without leaving {@link PurgedIds markers}
  * @param expiryTimestamp the outcomes of timed ids and sessions, and all result rows, are retained from it
  * @param restoreTimestamp when the cluster was restored from a backup, or 0
  * @param maxEarlyIdTime no id with a later time has an <em>early</em> outcome, one from before {@link #computeEarliestOutcome}
@@ -43,6 +43,11 @@ public record OutcomeHorizon(long purgeTimestamp, long expiryTimestamp, long res
         return id.isPermanent() ? purgeTimestamp : getTimedRetentionStart();
     }
 
+    /** Returns whether permanent ids may have {@link PurgedIds markers}. A purge announces them with a {@code purgeTimestamp} of 1. */
+    public boolean mayHaveMarkers() {
+        return purgeTimestamp > 0;
+    }
+
     /** Returns whether {@code id} is a timed id that may have had an outcome which the cluster no longer has. */
     public boolean isExpired(TransactionId.Request id) {
         OptionalLong timeMicros = id.parseTimeMicros();
@@ -61,6 +66,6 @@ public record OutcomeHorizon(long purgeTimestamp, long expiryTimestamp, long res
     }
 
     private long getTimedRetentionStart() {
-        return Math.max(expiryTimestamp, restoreTimestamp);
+        return Math.max(purgeTimestamp, Math.max(expiryTimestamp, restoreTimestamp));
     }
 }

@@ -37,8 +37,15 @@ final class ClusterOutcomeStore implements OutcomeStore {
         while (true) {
             ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(cancellation);
             long retainedSince = clusterSnapshot.outcomeHorizon().getRetainedSince(id);
-            if (readCommitted(id, committed, clusterSnapshot, cancellation)) {
-                return new LookUp(committed, true, retainedSince);
+            try {
+                if (readCommitted(id, committed, clusterSnapshot, cancellation)) {
+                    return new LookUp(committed, true, retainedSince);
+                }
+            } catch (SqlException e) {
+                if (e.getState() != SqlState.REQUEST_TOO_OLD) {
+                    throw e;
+                }
+                return new LookUp(List.of(), false, retainedSince);
             }
             SequencerRequest fence = new SequencerRequest.Fence(
                     TransactionId.Request.createNumbered(id.text(), committed.size() + 1), clusterSnapshot.timestamp());
@@ -134,11 +141,13 @@ final class ClusterOutcomeStore implements OutcomeStore {
     }
 
     @Override
-    public OutcomeHorizon purgeOutcomes(long timestamp, Cancellation cancellation) {
-        // A later horizon would also hide the outcomes that are yet to be recorded.
-        long maxTimestamp = services.snapshots().refreshSnapshot(cancellation).timestamp() + 1;
-        proposeRecord(ControlRecord.RetentionAdvanced.ofPurge(Math.min(timestamp, maxTimestamp)), cancellation);
-        return services.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
+    public long purgeOutcomes(long timestamp, Cancellation cancellation) {
+        OutcomePurge purge = new OutcomePurge(services, cancellation);
+        purge.announceMarkers();
+        ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(cancellation);
+        long endTimestamp = Math.min(timestamp, clusterSnapshot.timestamp() + 1);
+        purge.purgeRows(openSource(cancellation), clusterSnapshot, endTimestamp);
+        return endTimestamp;
     }
 
     @Override
@@ -157,8 +166,7 @@ final class ClusterOutcomeStore implements OutcomeStore {
 
     private OutcomeReader openReader(
             List<TransactionId> ids, ClusterSnapshot clusterSnapshot, Cancellation cancellation) {
-        return new OutcomeReader(
-                openSource(cancellation), ids, clusterSnapshot.timestamp(), clusterSnapshot.outcomeHorizon());
+        return new OutcomeReader(services, openSource(cancellation), ids, clusterSnapshot.timestamp());
     }
 
     private DataSource openSource(Cancellation cancellation) {

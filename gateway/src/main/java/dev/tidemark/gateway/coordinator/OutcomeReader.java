@@ -1,13 +1,17 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.OutcomeRow;
+import dev.tidemark.commit.outcome.PurgedIds;
 import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -23,9 +27,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /** A read of recorded outcomes from the workers. */
 final class OutcomeReader {
+    /** A summarized outcome, and the row that a look-up makes of it. */
+    private static final int LISTED_OUTCOME_BYTES = 384;
+
     private final DataSource source;
     private final List<TransactionId> ids;
     private final long timestamp;
@@ -33,24 +41,42 @@ final class OutcomeReader {
     private final List<UpdateCursor> cursors = new ArrayList<>(1);
 
     /** Starts to read the outcomes of {@code ids}. The session ids among them must be all those of one commit request. */
-    OutcomeReader(DataSource source, List<TransactionId> ids, long timestamp, OutcomeHorizon horizon) {
+    OutcomeReader(Services services, DataSource source, List<TransactionId> ids, long timestamp) {
         this.source = source;
         this.ids = ids;
         this.timestamp = timestamp;
-        this.horizon = horizon;
+        horizon = services.snapshots().getSnapshot().outcomeHorizon();
         Map<Integer, Set<Bytes>> keysByTableId = new TreeMap<>();
+        BiConsumer<TableDefinition, Bytes> addKey = (table, key) ->
+                keysByTableId.computeIfAbsent(table.id(), _ -> new HashSet<>()).add(key);
         for (TransactionId id : ids) {
-            Set<Bytes> keys = keysByTableId.computeIfAbsent(id.getOutcomeTable().id(), _ -> new HashSet<>());
-            keys.add(id.encodeKey());
-            if (id instanceof TransactionId.Request request
-                    && !request.getBlockStart().equals(id)) {
-                keys.add(request.getBlockStart().encodeKey());
+            if (!(id instanceof TransactionId.Request request)) {
+                addKey.accept(id.getOutcomeTable(), id.encodeKey());
+                continue;
+            }
+            for (TransactionId.Request rowId : listRowIds(request)) {
+                addKey.accept(id.getOutcomeTable(), rowId.encodeKey());
+                if (id.isPermanent() && horizon.mayHaveMarkers()) {
+                    addKey.accept(
+                            id.getOutcomeTable(),
+                            PurgedIds.computeMarkerId(rowId).encodeKey());
+                } else if (!id.isPermanent()
+                        && services.snapshots()
+                                .mayPrecedeUpgrade(id.parseTimeMicros().orElseThrow())) {
+                    addKey.accept(SystemTables.PERMANENT_OUTCOMES, rowId.encodeUntimedKey());
+                }
             }
         }
         keysByTableId.forEach((tableId, keys) -> cursors.add(readKeys(tableId, keys)));
     }
 
-    /** Returns the retained outcomes of the transactions of a session, in order. */
+    /** Returns the ids whose rows can hold the outcome of {@code id}. */
+    private static List<TransactionId.Request> listRowIds(TransactionId.Request id) {
+        TransactionId.Request blockStart = id.getBlockStart();
+        return blockStart.equals(id) ? List.of(id) : List.of(id, blockStart);
+    }
+
+    /** Returns the retained outcomes of the transactions of a session, in order, each with its row count as its only output. */
     static List<Outcome> readSession(DataSource source, String sessionId, long timestamp) {
         KeyCondition range = new KeyCondition.Range(
                 SystemTables.EXPIRING_OUTCOMES.primaryKey(),
@@ -61,13 +87,21 @@ final class OutcomeReader {
                 ? SystemTables.EXPIRING_OUTCOMES
                 : SystemTables.PERMANENT_OUTCOMES;
         List<Outcome> outcomes = new ArrayList<>();
-        source.read(ReadSpec.of(table.id(), range), timestamp)
-                .drain(update -> outcomes.addAll(OutcomeRow.decode(update.row())));
+        try (MemoryContext memory = MemoryContext.getCurrent().createChild()) {
+            source.read(ReadSpec.of(table.id(), range), timestamp).drain(update -> {
+                for (Outcome outcome : OutcomeRow.decode(update.row())) {
+                    memory.reserveBytes(LISTED_OUTCOME_BYTES);
+                    StatementOutput total = new StatementOutput(outcome.getRowCount(), List.of(), false, 0);
+                    outcomes.add(new Outcome(
+                            outcome.id(), outcome.timestamp(), outcome.committed(), List.of(total), 0, null));
+                }
+            });
+        }
         outcomes.sort(Comparator.comparingLong(outcome -> ((TransactionId.Session) outcome.id()).sequence()));
         return outcomes;
     }
 
-    /** Returns the outcomes that the ids have, with their result rows if those are retained. Call it once. */
+    /** Returns the outcomes that the ids have, with their result rows if those are retained. Throws TM003 if one may have been purged. Call it once. */
     Map<TransactionId, Outcome> awaitOutcomes() {
         List<Row> rows = awaitRows();
         if (rows.isEmpty()) {
@@ -99,7 +133,7 @@ final class OutcomeReader {
         return decodeRows(awaitRows());
     }
 
-    /** Each replica discards purged rows in its own time, so they are ignored here. */
+    /** Each replica discards the rows that an earlier release purged in its own time, so they are ignored here. */
     private List<Row> awaitRows() {
         List<Row> rows = new ArrayList<>();
         for (UpdateCursor cursor : cursors) {
@@ -116,6 +150,16 @@ final class OutcomeReader {
     private Map<TransactionId, Outcome> decodeRows(Collection<Row> rows) {
         Map<TransactionId, Outcome> outcomes = new HashMap<>();
         rows.forEach(row -> OutcomeRow.decode(row).forEach(outcome -> outcomes.put(outcome.id(), outcome)));
+        for (TransactionId id : ids) {
+            if (id instanceof TransactionId.Request request
+                    && id.isPermanent()
+                    && !outcomes.containsKey(id)
+                    && listRowIds(request).stream()
+                            .map(PurgedIds::computeMarkerId)
+                            .anyMatch(outcomes::containsKey)) {
+                throw OutcomeErrors.createTooOld(id).toException();
+            }
+        }
         outcomes.keySet().retainAll(new HashSet<>(ids));
         return outcomes;
     }

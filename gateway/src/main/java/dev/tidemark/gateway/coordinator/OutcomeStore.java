@@ -36,8 +36,8 @@ public interface OutcomeStore {
     @Nullable
     Outcome findCommitted(TransactionId.Request id, Cancellation cancellation);
 
-    /** Forgets the permanent ids whose outcomes are from before {@code timestamp}, and returns the resulting horizon. */
-    OutcomeHorizon purgeOutcomes(long timestamp, Cancellation cancellation);
+    /** Forgets the outcomes of permanent ids from before {@code timestamp}, and returns up to when it has. The ids stay unusable. */
+    long purgeOutcomes(long timestamp, Cancellation cancellation);
 
     /** Returns a recent horizon. */
     OutcomeHorizon getHorizon();

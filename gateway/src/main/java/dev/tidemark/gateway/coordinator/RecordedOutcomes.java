@@ -70,8 +70,7 @@ final class RecordedOutcomes {
     OutcomeReader startRead() {
         skipsProbe = !hasStartedRead && areIdsRecent();
         hasStartedRead = true;
-        return new OutcomeReader(
-                state.getSource(), skipsProbe ? List.of() : requestIds, live.getTimestamp(), getHorizon());
+        return new OutcomeReader(services, state.getSource(), skipsProbe ? List.of() : requestIds, live.getTimestamp());
     }
 
     /** Returns whether every outcome of the request ids would likely be in the tail. A wrong guess costs a mismatch. */
@@ -81,7 +80,8 @@ final class RecordedOutcomes {
                 clusterSnapshot.timestamp() - MAX_UNPROBED_ID_AGE_MICROS,
                 clusterSnapshot.outcomeHorizon().maxEarlyIdTime());
         for (TransactionId id : requestIds) {
-            if (id.parseTimeMicros().orElse(0) <= minIdTime) {
+            long idTime = id.parseTimeMicros().orElse(0);
+            if (idTime <= minIdTime || services.snapshots().mayPrecedeUpgrade(idTime)) {
                 return false;
             }
         }
@@ -112,8 +112,7 @@ final class RecordedOutcomes {
             return null;
         }
         ClusterSnapshot latest = services.snapshots().refreshSnapshot(state.getCancellation());
-        return replayIfRecorded(
-                new OutcomeReader(state.getSource(), requestIds, latest.timestamp(), latest.outcomeHorizon()));
+        return replayIfRecorded(new OutcomeReader(services, state.getSource(), requestIds, latest.timestamp()));
     }
 
     /** Returns the boundaries for a commit request, with a signature for each request id that can commit in it. */
@@ -151,7 +150,7 @@ final class RecordedOutcomes {
             long timestamp = services.sequencer()
                     .sendRequest(new SequencerRequest.Barrier(ids), state.getCancellation())
                     .timestamp();
-            outcomes = new OutcomeReader(state.getSource(), ids, timestamp, getHorizon()).awaitOutcomes();
+            outcomes = new OutcomeReader(services, state.getSource(), ids, timestamp).awaitOutcomes();
             if (outcomes.size() < ids.size()
                     && services.snapshots()
                                     .refreshSnapshot(state.getCancellation())

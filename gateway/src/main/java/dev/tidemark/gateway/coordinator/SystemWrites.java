@@ -22,9 +22,19 @@ public final class SystemWrites {
 
     /** Returns a statement that inserts {@code rows}, which have all columns of the table. */
     public static Statement createInsertion(int tableId, UpdateCursor rows) {
+        return createWrite(tableId, rows, true);
+    }
+
+    /** Returns a statement that deletes {@code rows} without reading them. The caller must ensure that they are stored at its commit. */
+    static Statement createDeletion(int tableId, UpdateCursor rows) {
+        return createWrite(tableId, rows, false);
+    }
+
+    private static Statement createWrite(int tableId, UpdateCursor rows, boolean inserts) {
         Function<Catalog, ExecutablePlan> planner = catalog -> {
             Plan input = new Plan.Input(catalog.getTable(tableId).getColumnTypes());
-            return compileWrite(input, NO_ROW, createWholeRow(input.types()), tableId, catalog);
+            Expression row = createWholeRow(input.types());
+            return compileWrite(input, inserts ? NO_ROW : row, inserts ? row : NO_ROW, tableId, catalog);
         };
         return new Statement(planner, StatementContext.EMPTY, rows);
     }

@@ -73,8 +73,7 @@ final class OutcomeRelations {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "the argument of tidemark.purge_outcomes must be a time in the past");
         }
-        return List.of(
-                Row.of(outcomes.purgeOutcomes(time, request.getCancellation()).purgeTimestamp()));
+        return List.of(Row.of(outcomes.purgeOutcomes(time, request.getCancellation())));
     }
 
     private static String getId(SystemRelations.Request request) {

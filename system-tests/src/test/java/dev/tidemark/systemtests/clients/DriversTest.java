@@ -183,6 +183,19 @@ class DriversTest {
         assertThat(runPsql(url, "COPY example_accounts TO STDOUT")).isEqualTo("1\t100\n");
     }
 
+    /** The outcome of the first submission cannot retain the returned row. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SafeRetry.java", "safe_retry.py"})
+    void retryExampleAcceptsCommitWithoutResultRows(String fileName, @TempDir Path directory) throws Exception {
+        runPsql(url, "DROP TABLE IF EXISTS example_accounts");
+        String source = Files.readString(HOME.resolve("examples").resolve(fileName));
+        Path changed = Files.writeString(
+                directory.resolve(fileName),
+                source.replace("WHERE id = 1", "WHERE id = 1 RETURNING repeat('x', 1100000)"));
+        assertThat(runExample(changed.toString())).endsWith("updated rows: 1\n");
+        assertThat(runPsql(url, "COPY example_accounts TO STDOUT")).isEqualTo("1\t100\n");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"AtomicBatch.java", "atomic_batch.py"})
     void batchExampleRollsBackItsFailedMove(String fileName) throws Exception {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What request ids and sessions can rely on once {@code outcome-retention-seconds} has passed. */
@@ -56,6 +57,8 @@ class OutcomeRetentionTest {
     }
 
     private static void verifyPurge(TestCluster cluster, WireClient client) {
+        submit(client, "pipeline", INCREMENT + ";" + INCREMENT);
+        submit(client, "many", (INCREMENT + ";").repeat(2_500));
         String time = client.queryRow("SELECT now()");
         submit(client, "recent", INCREMENT);
         String purge = "SELECT retained_since FROM tidemark.purge_outcomes('" + time + "')";
@@ -67,14 +70,20 @@ class OutcomeRetentionTest {
                 .endsWith("E(22023) Z(I)");
         assertThat(lookUp(client, "permanent")).isEqualTo("committed");
 
-        String retainedSince = client.queryRow(purge);
+        for (int purgeCount = 0; purgeCount < 2; purgeCount++) {
+            client.queryRow(purge);
 
-        assertThat(client.queryRow("SELECT status, retained_since FROM tidemark.outcome('recent')"))
-                .isEqualTo("committed," + retainedSince);
-        for (int attempt = 0; attempt < 2; attempt++) {
-            assertThat(submit(client, "permanent", INCREMENT + " RETURNING total"))
-                    .contains("D(5)");
+            assertThat(lookUp(client, "recent")).isEqualTo("committed");
+            for (String purged : List.of("permanent", "permanent-fenced", "pipeline", "pipeline/2", "many/2500")) {
+                assertThat(lookUp(client, purged)).as(purged).isEqualTo("unknown");
+                for (String sql :
+                        List.of(INCREMENT, "INSERT INTO counters VALUES (1); SELECT 1", "DROP TABLE counters")) {
+                    assertThat(submit(client, purged, sql)).as(purged).endsWith("E(TM003) Z(I)");
+                }
+            }
+            assertThat(lookUp(client, "unused" + purgeCount)).isEqualTo("not_committed");
         }
+        assertThat(submit(client, "new", INCREMENT + " RETURNING total")).contains("D(2507)");
     }
 
     private static String submit(WireClient client, String requestId, String sql) {

@@ -48,7 +48,7 @@ final class CompactionPolicy {
                 && isMostlyExpired(stored.getLast(), horizon.getDiscardTimestamp(options.retention()))) {
             return List.of(stored.getLast());
         }
-        if (endsWithOldest && !expires && hasExcessGarbage(stored, horizon)) {
+        if (endsWithOldest && hasExcessGarbage(stored, horizon)) {
             return stored;
         }
         long entryCount = stored.stream().mapToLong(Layer::getEntryCount).sum();

@@ -1,0 +1,26 @@
+# A purged id committed a second time
+
+Found by the independent tester who followed up leads, a model. After `tidemark.purge_outcomes`, a committed permanent id read
+`not_committed`, and its resubmission wrote again. The manual said so, but the promises make no such exception.
+
+## Cause
+
+A purge advanced a horizon below which workers discard rows, and a permanent id has no time that would tell it from a new one.
+
+## Fix
+
+The purge deletes the rows in ordinary transactions, each of which inserts a marker with 72 bits of each id's hash into the same table
+(`OutcomePurge`, `PurgedIds`). An id with a marker reads `unknown` and gets TM003. Backups carry the markers like any fence.
+
+Keeping the horizon and writing hashes beforehand was rejected: workers discard rows even at a timestamp that is being read, so a reader
+could miss both, and each purge would have to rewrite all earlier hashes.
+
+Gateways read markers only once a purge has announced them, and the announcement changes the catalog's version so that no gateway can commit
+without knowing of it.
+
+A purge now takes a scan and a write for each id, and about 50 bytes of an id stay for good. Ids that release 0.3.0 has already purged left
+nothing behind, and still pass for new ones: no stored data tells the two apart, and refusing both would refuse every permanent id.
+
+## Test
+
+`OutcomeRetentionTest`.
