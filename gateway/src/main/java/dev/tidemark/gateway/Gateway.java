@@ -15,6 +15,7 @@ import dev.tidemark.gateway.session.GatewayServices;
 import dev.tidemark.gateway.view.ViewMaintenance;
 import dev.tidemark.gateway.wire.FrontendConnection;
 import dev.tidemark.log.LeaderClient;
+import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.statement.Planner;
 import dev.tidemark.transport.Sockets;
 import dev.tidemark.transport.Transport;
@@ -88,7 +89,11 @@ public final class Gateway implements AutoCloseable {
         this.listener = binding.channel();
         Gauge.builder("tidemark.gateway.carriers", eventLoops, CarrierLoopGroup::getCarrierCount)
                 .register(meters);
-        this.viewMaintenance = ViewMaintenance.start(nodeId, services.coordinator(), meters);
+        this.viewMaintenance = ViewMaintenance.start(
+                nodeId,
+                services.coordinator(),
+                new SystemCatalog(services.systemRelations().getObjects()),
+                meters);
     }
 
     /** Listens at once. Until the cluster is available, connections are refused with 57P03. */

@@ -10,6 +10,7 @@ import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.settings.StartupOptions;
+import dev.tidemark.gateway.view.CatalogUpgrader;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.MessageReader;
@@ -69,7 +70,7 @@ final class Handshake {
             throw UNAVAILABLE.toException();
         }
         activity.startTerminationTimer(CATALOG_TIMEOUT_MILLIS, UNAVAILABLE);
-        Catalog catalog = services.coordinator().refreshCatalog(activity.getCancellation());
+        Catalog catalog = CatalogUpgrader.awaitUpgradedCatalog(services.coordinator(), activity.getCancellation());
         activity.startTerminationTimer(TIMEOUT_MILLIS, TIMEOUT);
         UserDefinition user = authenticateUser(userName, services.users().findUser(catalog, userName));
         String databaseName = parameters.getOrDefault("database", DATABASE_NAME);

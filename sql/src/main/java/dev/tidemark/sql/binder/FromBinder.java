@@ -89,6 +89,7 @@ final class FromBinder {
             return createSource(name.name(), new QueryBinder(context).bindQuery(system.getQuery(view), Scope.EMPTY));
         }
         if (RelationNames.findView(context.getCatalog(), name) instanceof ViewDefinition view) {
+            view.checkReadable();
             context.getDependencyIds().add(view.id());
             Projection projection = new PlanImporter(planning, context.getCatalog()).importPlan(view.plan());
             return new Source(

@@ -61,6 +61,10 @@ public record Catalog(
         return new Catalog(version + 1, nextId, tables, views, users, settings, retiredNames);
     }
 
+    public boolean hasOutdatedViews() {
+        return views.values().stream().anyMatch(ViewDefinition::isOutdated);
+    }
+
     public TableDefinition getTable(int tableId) {
         TableDefinition table = tables.get(tableId);
         if (table == null) {

@@ -1,5 +1,8 @@
 package dev.tidemark.sql.catalog;
 
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     whose inputs get no large writes. See journal/materialized-views.md.
  * @param namedColumns the positions of the columns that the query names, by table id, or null if release 0.2.0 or earlier stored it
  * @param schemaReferences null if release 0.2.0 or earlier stored it
+ * @param plannerVersion the {@link #PLANNER_VERSION} of the release that planned it, which is 0 up to release 0.3.0
+ * @param planningError why an upgrade could not plan it again, or null. Such a view has no storage, and its plan only has its types.
  */
 public record ViewDefinition(
         int id,
@@ -31,7 +36,12 @@ public record ViewDefinition(
         @Nullable List<ViewFragment> fragments,
         boolean resultTable,
         @Nullable Map<Integer, Set<Integer>> namedColumns,
-        @Nullable SchemaReferences schemaReferences) {
+        @Nullable SchemaReferences schemaReferences,
+        int plannerVersion,
+        @Nullable String planningError) {
+    /** A release increases this if earlier ones may have stored wrong plans or rows, so that its upgrade replaces them. */
+    public static final int PLANNER_VERSION = 1;
+
     public ViewDefinition(
             int id,
             String name,
@@ -53,26 +63,72 @@ public record ViewDefinition(
                 null,
                 resultTable,
                 null,
+                null,
+                PLANNER_VERSION,
                 null);
+    }
+
+    /** Returns whether it awaits the upgrade, before which neither its plan nor its storage may be used. */
+    public boolean isOutdated() {
+        return plannerVersion < PLANNER_VERSION;
+    }
+
+    /** Throws unless a statement may use {@link #plan}. */
+    public void checkReadable() {
+        if (isOutdated()) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "view \"" + name + "\" is still being upgraded");
+        }
+        if (planningError != null) {
+            throw SqlError.of(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "view \"%s\" of an earlier release must be dropped and created again: %s"
+                                    .formatted(name, planningError))
+                    .withHint("Its text is in pg_views or pg_matviews.")
+                    .toException();
+        }
     }
 
     public List<ViewFragment> listFragments() {
         return fragments == null ? List.of() : fragments;
     }
 
+    public ViewDefinition withName(String newName) {
+        return copyWith(newName, plan, indexes, fragments, namedColumns, schemaReferences);
+    }
+
     public ViewDefinition withReferences(Map<Integer, Set<Integer>> columns, SchemaReferences references) {
-        return copyWith(plan, indexes, fragments, columns, references);
+        return copyWith(name, plan, indexes, fragments, columns, references);
     }
 
     public ViewDefinition withIndexes(List<TableDefinition.Index> newIndexes) {
-        return copyWith(plan, newIndexes, fragments, namedColumns, schemaReferences);
+        return copyWith(name, plan, newIndexes, fragments, namedColumns, schemaReferences);
     }
 
     public ViewDefinition withStorage(Plan finishingPlan, @Nullable List<ViewFragment> newFragments) {
-        return copyWith(finishingPlan, indexes, newFragments, namedColumns, schemaReferences);
+        return copyWith(name, finishingPlan, indexes, newFragments, namedColumns, schemaReferences);
+    }
+
+    /** Returns the form in which an upgrade keeps a view that it cannot plan, for the reason {@code message}. */
+    public ViewDefinition withPlanningError(String message) {
+        return new ViewDefinition(
+                id,
+                name,
+                materialized,
+                columnNames,
+                queryText,
+                new Plan.Values(List.of(), plan.types()),
+                dependencyIds,
+                indexes,
+                materialized ? List.of() : null,
+                resultTable,
+                namedColumns,
+                schemaReferences,
+                PLANNER_VERSION,
+                message);
     }
 
     private ViewDefinition copyWith(
+            String newName,
             Plan newPlan,
             List<TableDefinition.Index> newIndexes,
             @Nullable List<ViewFragment> newFragments,
@@ -80,7 +136,7 @@ public record ViewDefinition(
             @Nullable SchemaReferences references) {
         return new ViewDefinition(
                 id,
-                name,
+                newName,
                 materialized,
                 columnNames,
                 queryText,
@@ -90,6 +146,8 @@ public record ViewDefinition(
                 newFragments,
                 resultTable,
                 columns,
-                references);
+                references,
+                plannerVersion,
+                planningError);
     }
 }

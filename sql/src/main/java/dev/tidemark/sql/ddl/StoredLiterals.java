@@ -37,6 +37,10 @@ final class StoredLiterals {
         return new Catalog(changed.version(), changed.nextId(), tables, views, changed.users(), changed.settings());
     }
 
+    static Plan resolveLiterals(Plan plan, StatementContext context) {
+        return new StoredLiterals(context).resolvePlan(plan);
+    }
+
     private TableDefinition resolveTable(TableDefinition table) {
         return table.withColumns(table.columns().stream()
                         .map(column -> column.defaultValue() == null

@@ -7,6 +7,7 @@ import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
@@ -14,6 +15,7 @@ import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.syntax.Definition;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** Creates views and their indexes. */
@@ -31,37 +33,47 @@ final class ViewEditor {
             return;
         }
         int id = replaced == null ? editor.allocateId() : replaced.id();
-        Binder binder = new Binder(context);
-        BoundQuery query = binder.bindDefinitionQuery(create.query(), create.columnNames());
-        Plan plan = binder.planView(query, create.materialized());
+        ViewDefinition view = planDefinition(
+                context,
+                new Binder(context).bindDefinitionQuery(create.query(), create.columnNames()),
+                id,
+                create.name().name(),
+                create.materialized(),
+                create.queryText(),
+                create.resultTable());
         if (!context.listLockedRows().isEmpty()) {
             // A reader of the view would not lock them.
             throw SqlException.createUnsupported("FOR UPDATE or FOR SHARE in the definition of a view");
         }
+        if (replaced != null) {
+            checkReplacement(editor, replaced, view);
+        }
+        editor.getViews().put(id, view);
+    }
+
+    /** Returns the view over {@code query}, which was bound in {@code context}, without its storage. */
+    static ViewDefinition planDefinition(
+            BindContext context,
+            BoundQuery query,
+            int id,
+            String name,
+            boolean materialized,
+            String queryText,
+            boolean resultTable) {
+        Plan plan = new Binder(context).planView(query, materialized);
         SchemaReferences references = context.getSchemaTracker().getReferences();
         if (context.getSchemaTracker().looksUpNames()) {
             // It would not know the relations that are created, renamed or dropped later.
             throw SqlException.createUnsupported("a view that casts anything but a literal to regclass");
         }
-
-        if (!Sets.union(editor.getTables().keySet(), editor.getViews().keySet())
-                .containsAll(references.regclassIds())) {
+        Catalog catalog = context.getCatalog();
+        if (!Sets.union(catalog.tables().keySet(), catalog.views().keySet()).containsAll(references.regclassIds())) {
             throw SqlException.createUnsupported(
                     "a view with a regclass literal that names neither a table nor a view");
         }
-        ViewDefinition view = new ViewDefinition(
-                id,
-                create.name().name(),
-                create.materialized(),
-                query.names(),
-                create.queryText(),
-                plan,
-                new TreeSet<>(Sets.union(context.getDependencyIds(), references.regclassIds())),
-                create.resultTable());
-        if (replaced != null) {
-            checkReplacement(editor, replaced, view);
-        }
-        editor.getViews().put(id, view.withReferences(context.getNamedColumns(), references));
+        Set<Integer> dependencyIds = new TreeSet<>(Sets.union(context.getDependencyIds(), references.regclassIds()));
+        return new ViewDefinition(id, name, materialized, query.names(), queryText, plan, dependencyIds, resultTable)
+                .withReferences(context.getNamedColumns(), references);
     }
 
     private static void checkReplacement(CatalogEditor editor, ViewDefinition replaced, ViewDefinition view) {

@@ -8,6 +8,9 @@ import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
@@ -30,7 +33,16 @@ public final class StatementParser {
         return statements;
     }
 
-    /** Parses the definition of a system view. */
+    /** Returns the identifiers and keywords of the statement {@code text}, as the names that they would denote. */
+    public static Set<String> listNames(String text) {
+        return new StatementSplitter(text)
+                .readStatement().stream()
+                        .filter(Tokens::isName)
+                        .map(Tokens::getName)
+                        .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Parses the definition of a view. */
     public static QueryNode parseQuery(String text) {
         return ((DataStatement.Select) parse(text).getFirst().node()).query();
     }

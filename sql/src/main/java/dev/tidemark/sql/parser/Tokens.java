@@ -48,7 +48,16 @@ final class Tokens {
 
     /** Returns the name that a rule of one token denotes. */
     static String getName(ParserRuleContext context) {
-        Token token = context.getStart();
+        return getName(context.getStart());
+    }
+
+    static boolean isName(Token token) {
+        return token.getType() == SqlLexer.QUOTED_IDENTIFIER
+                || token.getType() == SqlLexer.IDENTIFIER
+                || isKeyword(token);
+    }
+
+    static String getName(Token token) {
         String text = token.getText();
         if (token.getType() == SqlLexer.QUOTED_IDENTIFIER) {
             if (text.length() == 2) {
@@ -56,7 +65,7 @@ final class Tokens {
             }
             return truncateName(text.substring(1, text.length() - 1).replace("\"\"", "\""));
         }
-        if (token.getType() != SqlLexer.IDENTIFIER && !isKeyword(token)) {
+        if (!isName(token)) {
             throw createSyntaxError("syntax error", token);
         }
         return truncateName(Ascii.toLowerCase(text));

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -59,11 +60,15 @@ public final class MaterializedViews {
     }
 
     private Catalog reconcile(StatementContext context) {
-        views.replaceAll((_, view) -> view.materialized() && view.fragments() == null ? planView(view, context) : view);
+        views.replaceAll((_, view) -> view.materialized() && view.fragments() == null
+                ? planStorage(view, catalog, () -> nextId++, context)
+                : view);
         views.values()
                 .forEach(view -> view.listFragments()
                         .forEach(fragment -> fragments.put(fragment.table().id(), fragment)));
-        views.values().stream().filter(ViewDefinition::materialized).forEach(this::collectRequiredKeys);
+        views.values().stream()
+                .filter(view -> view.materialized() && view.planningError() == null)
+                .forEach(this::collectRequiredKeys);
         fragments.replaceAll((_, fragment) -> fragment.withCopies(reconcileCopies(fragment)));
         views.replaceAll((_, view) -> view.materialized()
                 ? view.withStorage(
@@ -85,10 +90,17 @@ public final class MaterializedViews {
                 catalog.version(), nextId, Map.copyOf(tables), Map.copyOf(views), catalog.users(), catalog.settings());
     }
 
-    private ViewDefinition planView(ViewDefinition view, StatementContext context) {
-        FragmentPlanner planner = new FragmentPlanner(catalog, view, () -> nextId++);
+    /** Returns {@code view} with its finishing plan and its fragments, which {@link #reconcileStorage} then stores. */
+    public static ViewDefinition planStorage(
+            ViewDefinition view, Catalog catalog, IntSupplier ids, StatementContext context) {
+        FragmentPlanner planner = new FragmentPlanner(catalog, view, ids);
         Plan plan = planner.planView(context);
         return view.withStorage(plan, planner.getFragments());
+    }
+
+    /** Returns whether the storage of {@code view} can be ordered as {@code index} is. */
+    public static boolean canStoreIndex(ViewDefinition view, TableDefinition.Index index) {
+        return !KeyTracer.traceColumns(view.plan(), index.columns()).isEmpty();
     }
 
     private ViewFragment getFragment(int id) {

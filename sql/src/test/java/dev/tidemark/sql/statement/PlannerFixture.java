@@ -19,6 +19,7 @@ public final class PlannerFixture {
             new Planner(List.of(), password -> "verifier of " + password.length() + " characters");
     private final List<DdlStep.Result> results = new ArrayList<>();
     private Catalog catalog = Catalog.INITIAL;
+    private StatementContext context = StatementContext.EMPTY;
 
     public static PlannerFixture createFreight() {
         return new PlannerFixture().applyDdl("""
@@ -41,7 +42,7 @@ public final class PlannerFixture {
                             planner.plan(statement, catalog, List.of()).action())
                     .plan()
                     .steps()) {
-                results.add(step.apply(catalog, StatementContext.EMPTY));
+                results.add(step.apply(catalog, context));
                 if (results.getLast().catalog() == null) {
                     break;
                 }
@@ -60,6 +61,15 @@ public final class PlannerFixture {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public void setCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+    }
+
+    /** Sets the context of later DDL. */
+    public void setContext(StatementContext newContext) {
+        context = newContext;
     }
 
     /** Returns the results of the steps of the last {@link #applyDdl}. */

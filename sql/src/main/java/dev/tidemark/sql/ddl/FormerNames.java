@@ -1,0 +1,162 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.ddl.PlanTerms.StoredColumn;
+import dev.tidemark.sql.parser.StatementParser;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Proposes the names that the tables and columns of a view had when it was created. Its text has those names, and the catalog does
+ * not record a RENAME. A proposal maps each renamed object to its former name.
+ */
+final class FormerNames {
+    /** The position that stands for a table itself. */
+    private static final int TABLE = -1;
+
+    private final Catalog catalog;
+    private final Set<String> textNames;
+    private final Set<StoredColumn> readColumns;
+
+    /** The tables that the view names and their columns, with those first that were most likely renamed. */
+    private final List<StoredColumn> objects = new ArrayList<>();
+
+    FormerNames(ViewDefinition view, List<StoredColumn> readColumns, Catalog current) {
+        this.textNames = StatementParser.listNames(view.queryText());
+        this.readColumns = Set.copyOf(readColumns);
+        this.catalog = hideLaterObjects(view, current);
+        for (int id : view.dependencyIds()) {
+            if (catalog.tables().get(id) instanceof TableDefinition table) {
+                IntStream.range(TABLE, table.columns().size())
+                        .filter(position -> position == TABLE
+                                || !table.columns().get(position).hidden())
+                        .forEach(position -> objects.add(new StoredColumn(id, position)));
+            }
+        }
+        objects.sort(Comparator.comparing(this::isInText).thenComparing(object -> !isRead(object)));
+    }
+
+    /** A later column must not join a {@code *}, and a later relation must not take a name of the text. */
+    private Catalog hideLaterObjects(ViewDefinition view, Catalog current) {
+        Map<Integer, Integer> widths = new HashMap<>();
+        Plans.visitNodes(view.plan(), node -> {
+            if (node instanceof Plan.Scan scan && view.dependencyIds().contains(scan.tableId())) {
+                widths.merge(scan.tableId(), scan.types().size(), Math::max);
+            }
+        });
+        Map<Integer, TableDefinition> tables = new TreeMap<>(current.tables());
+        tables.replaceAll((id, table) -> {
+            if (!view.dependencyIds().contains(id)) {
+                return textNames.contains(table.name()) ? table.withIdentity("$" + id, table.kind()) : table;
+            }
+            List<ColumnDefinition> columns = new ArrayList<>(table.columns());
+            for (int position = widths.getOrDefault(id, columns.size()); position < columns.size(); position++) {
+                columns.set(
+                        position,
+                        ColumnDefinition.createHidden(
+                                "$" + position, columns.get(position).type()));
+            }
+            return table.withColumns(columns);
+        });
+        Map<Integer, ViewDefinition> views = new TreeMap<>(current.views());
+        views.replaceAll((id, other) -> !view.dependencyIds().contains(id) && textNames.contains(other.name())
+                ? other.withName("$" + id)
+                : other);
+        return new Catalog(current.version(), current.nextId(), tables, views, current.users(), current.settings());
+    }
+
+    /** Returns the catalog in which to bind the text under {@code proposal}. */
+    Catalog createCatalog(Map<StoredColumn, String> proposal) {
+        Map<Integer, TableDefinition> tables = new TreeMap<>(catalog.tables());
+        proposal.forEach((object, name) -> tables.computeIfPresent(object.tableId(), (_, table) -> {
+            if (object.position() == TABLE) {
+                return table.withIdentity(name, table.kind());
+            }
+            List<ColumnDefinition> columns = new ArrayList<>(table.columns());
+            columns.set(object.position(), columns.get(object.position()).withName(name));
+            return table.withColumns(columns);
+        }));
+        return new Catalog(
+                catalog.version(), catalog.nextId(), tables, catalog.views(), catalog.users(), catalog.settings());
+    }
+
+    /** Returns the proposals in which two tables, or two columns of a table, have exchanged their names. The text may still bind then. */
+    List<Map<StoredColumn, String>> listExchanges() {
+        List<Map<StoredColumn, String>> proposals = new ArrayList<>();
+        List<StoredColumn> used = objects.stream()
+                .filter(object -> isInText(object) || isRead(object))
+                .toList();
+        for (int index = 0; index < used.size(); index++) {
+            StoredColumn second = used.get(index);
+            for (StoredColumn first : used.subList(0, index)) {
+                if (isInText(second) && shareNamespace(first, second)) {
+                    proposals.add(Map.of(first, getName(second), second, getName(first)));
+                }
+            }
+        }
+        return proposals;
+    }
+
+    /** Returns the extensions of {@code proposal} that define the name which {@code error}, the result of binding under it, misses. */
+    List<Map<StoredColumn, String>> listCorrections(Map<StoredColumn, String> proposal, SqlException error) {
+        boolean isTable = error.getState() == SqlState.UNDEFINED_TABLE;
+        String message = error.getError().message();
+        String missingName = textNames.stream()
+                .filter(name -> message.contains('"' + name + '"')
+                        || message.contains('.' + name + '"')
+                        || message.contains('.' + name + ' '))
+                .findFirst()
+                .orElse(null);
+        if (missingName == null || !(isTable || error.getState() == SqlState.UNDEFINED_COLUMN)) {
+            return List.of();
+        }
+        List<StoredColumn> owners = objects.stream()
+                .filter(object -> proposal.getOrDefault(object, getName(object)).equals(missingName))
+                .toList();
+        List<Map<StoredColumn, String>> proposals = new ArrayList<>();
+        for (StoredColumn object : objects) {
+            if ((object.position() == TABLE) == isTable
+                    && !proposal.containsKey(object)
+                    && owners.stream().noneMatch(owner -> shareNamespace(owner, object))) {
+                Map<StoredColumn, String> extended = new HashMap<>(proposal);
+                extended.put(object, missingName);
+                proposals.add(extended);
+            }
+        }
+        return proposals;
+    }
+
+    private static boolean shareNamespace(StoredColumn first, StoredColumn second) {
+        return first.position() == TABLE
+                ? second.position() == TABLE
+                : second.position() != TABLE && first.tableId() == second.tableId();
+    }
+
+    private boolean isRead(StoredColumn object) {
+        return object.position() == TABLE || readColumns.contains(object);
+    }
+
+    private boolean isInText(StoredColumn object) {
+        return textNames.contains(getName(object));
+    }
+
+    private String getName(StoredColumn object) {
+        TableDefinition table = catalog.getTable(object.tableId());
+        return object.position() == TABLE
+                ? table.name()
+                : table.columns().get(object.position()).name();
+    }
+}

@@ -1,0 +1,153 @@
+package dev.tidemark.sql.ddl;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the plan of a view computes from which stored columns, as a set of terms. A term is a column of a table, or the hash of an
+ * operation and of the terms of its operands. The set does not depend on access paths, projections or the order of joins.
+ */
+final class PlanTerms {
+    private final Set<Object> terms = new HashSet<>();
+
+    /** The column at {@code position} of the table {@code tableId}. */
+    record StoredColumn(int tableId, int position) {}
+
+    PlanTerms(ViewDefinition view) {
+        List<Object> outputs = addPlan(view.plan());
+        for (int index = 0; index < outputs.size(); index++) {
+            addTerm("output " + index, List.of(outputs.get(index)));
+        }
+    }
+
+    /** Returns the number of terms that only one of the two plans has. */
+    int countDifferences(PlanTerms other) {
+        return Sets.symmetricDifference(terms, other.terms).size();
+    }
+
+    List<StoredColumn> listColumns() {
+        return terms.stream()
+                .filter(StoredColumn.class::isInstance)
+                .map(StoredColumn.class::cast)
+                .toList();
+    }
+
+    /** Returns the term of each output column. */
+    private List<Object> addPlan(Plan plan) {
+        List<List<Object>> inputs =
+                Plans.getInputs(plan).stream().map(this::addPlan).toList();
+        List<Object> columns = inputs.stream().flatMap(List::stream).toList();
+        int width = plan.types().size();
+        return switch (plan) {
+            case Plan.Scan scan ->
+                addFilter(
+                        scan.filter(),
+                        IntStream.range(0, width)
+                                .<Object>mapToObj(position -> new StoredColumn(scan.tableId(), position))
+                                .toList());
+            case Plan.ViewScan scan ->
+                addFilter(scan.filter(), appendColumns(columns.subList(0, scan.groupWidth()), width, "view", columns));
+            case Plan.Filter filter -> addFilter(filter.predicate(), columns);
+            case Plan.Project project -> addExpressions(project.expressions(), columns);
+            case Plan.FlatMap flatMap ->
+                appendColumns(columns, width, flatMap.function(), addExpressions(flatMap.arguments(), columns));
+            case Plan.Join join -> {
+                for (Plan.JoinKey key : join.keys()) {
+                    Object left = inputs.getFirst().get(key.leftColumn());
+                    Object right = inputs.getLast().get(key.rightColumn());
+                    addTerm("join", List.of(left, right));
+                    addTerm("join", List.of(right, left));
+                }
+                yield addFilter(join.residual(), columns).subList(0, width);
+            }
+            case Plan.Aggregate aggregate ->
+                Stream.concat(
+                                addExpressions(aggregate.keys(), columns).stream(),
+                                aggregate.aggregates().stream().map(call -> addAggregate(call, columns)))
+                        .toList();
+            case Plan.TopK topK -> {
+                topK.groupColumns().forEach(column -> addTerm("group", List.of(columns.get(column))));
+                addTerm("order", Lists.transform(topK.order(), key -> columns.get(key.column())));
+                addExpressions(Plans.listOwnExpressions(topK), columns);
+                yield columns;
+            }
+            case Plan.Union _ ->
+                IntStream.range(0, width)
+                        .mapToObj(column -> addUnion(Lists.transform(inputs, input -> input.get(column))))
+                        .toList();
+            case Plan.Ordinal _ -> appendColumns(columns, width, "ordinal", List.of());
+            case Plan.Values _, Plan.Input _, Plan.SystemScan _ ->
+                appendColumns(columns, width, "rows", addExpressions(Plans.listOwnExpressions(plan), columns));
+        };
+    }
+
+    /** The optimizer splits a scan with an OR into a union of scans with the same columns. */
+    private Object addUnion(List<Object> inputs) {
+        return Set.copyOf(inputs).size() == 1 ? inputs.getFirst() : addTerm("union", inputs);
+    }
+
+    private Object addAggregate(AggregateCall call, List<Object> columns) {
+        return addTerm(call.function(), addExpressions(call.getOperands(), columns));
+    }
+
+    /** Extends {@code columns} to {@code width} by results of {@code operation}. */
+    private static List<Object> appendColumns(
+            List<Object> columns, int width, String operation, List<Object> operands) {
+        return Relations.concat(
+                columns,
+                IntStream.range(0, width - columns.size())
+                        .mapToObj(index -> hashTerm(operation + index, operands))
+                        .toList());
+    }
+
+    private List<Object> addFilter(@Nullable Expression filter, List<Object> columns) {
+        addExpressions(Expressions.splitConjuncts(filter), columns);
+        return columns;
+    }
+
+    private List<Object> addExpressions(List<Expression> expressions, List<Object> columns) {
+        return expressions.stream()
+                .map(expression -> addExpression(Expressions.stripRelabeling(expression), columns))
+                .toList();
+    }
+
+    private Object addExpression(Expression expression, List<Object> columns) {
+        if (expression instanceof Expression.Column column) {
+            terms.add(columns.get(column.index()));
+            return columns.get(column.index());
+        }
+        String operation = switch (expression) {
+            case Expression.Constant constant -> "constant " + constant.value();
+            case Expression.Call call -> call.function();
+            case Expression.Comparison comparison -> comparison.operator().name();
+            default -> expression.getClass().getSimpleName();
+        };
+        return addTerm(operation, addExpressions(Expressions.getChildren(expression), columns));
+    }
+
+    private Object addTerm(String operation, List<Object> operands) {
+        Object term = hashTerm(operation, operands);
+        terms.add(term);
+        terms.addAll(operands);
+        return term;
+    }
+
+    private static Object hashTerm(String operation, List<Object> operands) {
+        return Hashing.farmHashFingerprint64().hashString(operation + operands, StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,175 @@
+package dev.tidemark.sql.ddl;
+
+import com.google.common.collect.Sets;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.binder.BindContext;
+import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.binder.BoundQuery;
+import dev.tidemark.sql.binder.SystemCatalog;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.ddl.PlanTerms.StoredColumn;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.parser.StatementParser;
+import dev.tidemark.sql.syntax.QueryNode;
+import dev.tidemark.sql.view.MaterializedViews;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the text of one view again. What the text meant depends on the {@link FormerNames} and the {@link CreationContexts}, which
+ * the catalog lacks. The candidate whose {@link PlanTerms} are closest to those of the stored plan has the right ones.
+ */
+final class ViewReplanner {
+    private static final int MAX_PROPOSAL_COUNT = 2_000;
+
+    private final ViewDefinition stored;
+    private final Catalog catalog;
+    private final SystemCatalog systemCatalog;
+    private final QueryNode query;
+    private final PlanTerms storedTerms;
+    private final List<StoredColumn> storedColumns;
+    private final List<Candidate> candidates = new ArrayList<>();
+    private @Nullable List<StatementContext> contexts;
+    private boolean requiresEqualTerms;
+
+    /** A new form of the view, whose storage has the ids below {@code nextId}. */
+    record Candidate(ViewDefinition view, int nextId, boolean hasCurrentNames, int differenceCount) {}
+
+    /** {@code catalog} has the new forms of the views that {@code stored} reads. */
+    ViewReplanner(ViewDefinition stored, Catalog catalog, SystemCatalog systemCatalog) {
+        this.stored = stored;
+        this.catalog = catalog;
+        this.systemCatalog = systemCatalog;
+        query = StatementParser.parseQuery(stored.queryText());
+        storedTerms = new PlanTerms(stored);
+        storedColumns = storedTerms.listColumns().stream()
+                .filter(column -> stored.dependencyIds().contains(column.tableId()))
+                .toList();
+    }
+
+    /** Throws {@link SqlException} if the text is no longer valid, or if its meaning is in doubt. */
+    Candidate replanView() {
+        FormerNames names = new FormerNames(stored, storedColumns, catalog);
+        Deque<Map<StoredColumn, String>> proposals = new ArrayDeque<>(names.listExchanges());
+        proposals.addFirst(Map.of());
+        Set<Map<StoredColumn, String>> triedProposals = new HashSet<>();
+        SqlException firstError = null;
+        while (!proposals.isEmpty()
+                && triedProposals.size() < MAX_PROPOSAL_COUNT
+                && candidates.stream().noneMatch(candidate -> candidate.differenceCount() == 0)) {
+            Map<StoredColumn, String> proposal = proposals.removeFirst();
+            try {
+                if (triedProposals.add(proposal)) {
+                    addCandidates(names.createCatalog(proposal), proposal.isEmpty());
+                }
+            } catch (SqlException e) {
+                e.throwIfAbort();
+                firstError = proposal.isEmpty() ? e : firstError;
+                names.listCorrections(proposal, e).reversed().forEach(proposals::addFirst);
+            }
+        }
+        if (candidates.isEmpty() && firstError != null) {
+            throw firstError;
+        }
+        return selectCandidate();
+    }
+
+    /** A plan with other terms is the result of a fix, unless another reading of the text comes as close. */
+    private Candidate selectCandidate() {
+        candidates.sort(Comparator.comparingInt(Candidate::differenceCount));
+        if (candidates.isEmpty()) {
+            throw createAmbiguityError();
+        }
+        Candidate best = candidates.getFirst();
+        if (best.differenceCount() == 0) {
+            return best;
+        }
+        boolean hasRival = candidates.stream()
+                .skip(1)
+                .anyMatch(other -> other.hasCurrentNames() == best.hasCurrentNames()
+                        ? other.differenceCount() == best.differenceCount()
+                                && new PlanTerms(other.view()).countDifferences(new PlanTerms(best.view())) > 0
+                        : other.hasCurrentNames());
+        if (hasRival || requiresEqualTerms) {
+            throw createAmbiguityError();
+        }
+        return best;
+    }
+
+    private static SqlException createAmbiguityError() {
+        return new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "the names, the time or the settings with which it was created cannot be inferred from its stored plan");
+    }
+
+    private void addCandidates(Catalog formerCatalog, boolean hasCurrentNames) {
+        BindContext context = new BindContext(formerCatalog, systemCatalog, List.of());
+        ViewDefinition bound = ViewEditor.planDefinition(
+                context,
+                selectColumns(new Binder(context).bindQuery(query)),
+                stored.id(),
+                stored.name(),
+                stored.materialized(),
+                stored.queryText(),
+                stored.resultTable());
+        if (contexts == null) {
+            CreationContexts inference = new CreationContexts(stored, bound.plan());
+            contexts = inference.listCandidates();
+            requiresEqualTerms = !inference.isExhaustive();
+        }
+        for (StatementContext creation : contexts) {
+            AtomicInteger nextId = new AtomicInteger(catalog.nextId());
+            ViewDefinition view = bound.withStorage(StoredLiterals.resolveLiterals(bound.plan(), creation), null);
+            if (view.materialized()) {
+                view = MaterializedViews.planStorage(view, catalog, nextId::getAndIncrement, creation);
+            }
+            PlanTerms terms = new PlanTerms(view);
+            if (hasStoredColumns(view, terms)) {
+                candidates.add(new Candidate(view, nextId.get(), hasCurrentNames, terms.countDifferences(storedTerms)));
+            }
+        }
+    }
+
+    /** A {@code *} over a system relation may stand for more columns in this release. */
+    private BoundQuery selectColumns(BoundQuery bound) {
+        List<String> names = stored.columnNames();
+        if (bound.names().size() == names.size()) {
+            return new BoundQuery(bound.relation(), names, bound.outputs(), bound.order(), bound.origins());
+        }
+        if (!bound.names().containsAll(names)
+                || Set.copyOf(bound.names()).size() < bound.names().size()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "its query has %d columns instead of %d"
+                            .formatted(bound.names().size(), names.size()));
+        }
+        List<Integer> positions = names.stream().map(bound.names()::indexOf).toList();
+        return new BoundQuery(
+                bound.relation(),
+                names,
+                positions.stream().map(bound.outputs()::get).toList(),
+                bound.order(),
+                positions.stream().map(bound.origins()::get).toList());
+    }
+
+    /** A column that only the stored plan reads was renamed, and its name now means something else. A key may only have broken ties. */
+    private boolean hasStoredColumns(ViewDefinition view, PlanTerms terms) {
+        Map<Integer, Set<Integer>> namedColumns = Objects.requireNonNull(view.namedColumns());
+        return Sets.difference(Set.copyOf(storedColumns), Set.copyOf(terms.listColumns())).stream()
+                .allMatch(column -> namedColumns
+                                .getOrDefault(column.tableId(), Set.of())
+                                .contains(column.position())
+                        || catalog.getTable(column.tableId()).primaryKey().contains(column.position()));
+    }
+}

@@ -1,0 +1,241 @@
+package dev.tidemark.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.binder.SystemCatalog;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.statement.PlannerFixture;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The upgrade gives a view the plan of its text as that was meant, whatever DDL has happened since, and new storage. */
+class ViewUpgradeTest {
+    private static final String TABLES = """
+            CREATE TABLE items (id int PRIMARY KEY, price int, cost int, owner_id int, sold_at timestamptz);
+            CREATE TABLE owners (id int PRIMARY KEY, region int, rank int);
+            """;
+
+    private static final StatementContext CREATION = new StatementContext(
+            Row.EMPTY,
+            1_800_000_123_456_789L,
+            0,
+            Map.of("timezone", "America/New_York", "app.region", "7", "app.rank", "3"));
+
+    private static final List<String> DEFINITIONS = List.of(
+            "SELECT * FROM items",
+            "SELECT price - cost AS margin, cost AS price FROM items WHERE price > 1 AND cost > 2",
+            "SELECT region, sum(price), max(cost) FROM items i JOIN owners o ON o.id = owner_id GROUP BY 1",
+            "SELECT items.id, rank FROM items LEFT JOIN owners USING (id) WHERE items.cost < owners.region",
+            "SELECT id FROM owners o WHERE EXISTS (SELECT FROM items WHERE owner_id = o.id AND price > rank)",
+            "SELECT id, row_number() OVER (PARTITION BY cost ORDER BY price) FROM items ORDER BY owner_id LIMIT 3");
+
+    static Stream<String> listDefinitions() {
+        return DEFINITIONS.stream();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDefinitions")
+    void keepsTheMeaningOfATextAfterRandomRenames(String definition) {
+        for (int seed = 0; seed < 40; seed++) {
+            Random random = new Random(seed);
+            PlannerFixture fixture = createViews(definition);
+            List<String> changes = drawChanges(random);
+            changes.forEach(fixture::applyDdl);
+
+            assertUpgradeKeepsPlans(fixture, changes.toString());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM items WHERE sold_at BETWEEN '2027-01-01' AND '2027-07-01'",
+                "SELECT date_trunc('day', sold_at), sold_at AT TIME ZONE 'Asia/Tokyo' FROM items WHERE id > 0",
+                "SELECT id FROM items WHERE sold_at > 'now'",
+                "SELECT id FROM items WHERE sold_at > 'yesterday'",
+                "SELECT id FROM owners WHERE region = current_setting('app.region')::int AND rank = current_setting('app.rank')::int"
+            })
+    void keepsTheContextOfTheCreation(String definition) {
+        assertUpgradeKeepsPlans(createViews(definition), definition);
+    }
+
+    @Test
+    void replacesAStoredPlanThatDiffersFromTheText() {
+        PlannerFixture fixture = createViews("SELECT price + 1 AS total FROM items WHERE cost > 0");
+        String correctText = "SELECT price + 2 AS total FROM items WHERE cost > 0";
+
+        upgrade(fixture, text -> text.contains("price") ? correctText : text);
+
+        PlannerFixture expected = createViews(correctText);
+        for (String name : List.of("plain", "stored", "dependent")) {
+            assertThat(findView(fixture, name).planningError()).isNull();
+            assertThat(new PlanTerms(findView(fixture, name)).countDifferences(new PlanTerms(findView(expected, name))))
+                    .isZero();
+        }
+    }
+
+    @Test
+    void replacesAllStorageAndRefusesReadsBeforeThat() {
+        PlannerFixture fixture = createViews(DEFINITIONS.get(2)).applyDdl("""
+                CREATE MATERIALIZED VIEW totals AS SELECT owner_id, cost, sum(price) FROM items GROUP BY 1, 2;
+                CREATE INDEX ON totals (cost)""");
+        Catalog outdated = markOutdated(fixture.getCatalog(), UnaryOperator.identity());
+        fixture.setCatalog(outdated);
+        assertThat(fixture.describeError("TABLE stored")).startsWith("57P03");
+
+        upgrade(fixture, UnaryOperator.identity());
+
+        assertThat(listStorageIds(fixture.getCatalog()))
+                .hasSameSizeAs(listStorageIds(outdated))
+                .hasSizeGreaterThan(2)
+                .doesNotContainAnyElementsOf(listStorageIds(outdated));
+        assertThat(fixture.describeError("TABLE stored")).isEqualTo("no error");
+    }
+
+    @Test
+    void viewThatCannotBePlannedFailsOnlyItsOwnReads() {
+        PlannerFixture fixture = createViews("SELECT abs(price) FROM items WHERE cost > 0")
+                .applyDdl("CREATE INDEX ON stored (abs); CREATE VIEW unaffected AS TABLE owners");
+
+        upgrade(fixture, text -> text.replace("abs(", "removed_function("));
+
+        for (String name : List.of("plain", "stored", "dependent")) {
+            assertThat(fixture.describeError("SELECT count(*) FROM " + name))
+                    .contains("0A000 view \"" + name + "\"", "must be dropped and created again", "removed_function");
+        }
+        assertThat(listStorageIds(fixture.getCatalog())).isEmpty();
+        assertThat(fixture.describeError("""
+                        TABLE unaffected; ALTER TABLE items DROP COLUMN sold_at; DROP MATERIALIZED VIEW stored CASCADE;
+                        CREATE OR REPLACE VIEW plain AS SELECT abs(price) FROM items; TABLE plain""")).isEqualTo("no error");
+    }
+
+    @Test
+    void refusesAViewWhoseSettingCannotBeInferred() {
+        PlannerFixture fixture =
+                createViews("SELECT id FROM owners WHERE region = 2 * current_setting('app.region')::int");
+
+        upgrade(fixture, UnaryOperator.identity());
+
+        assertThat(fixture.describeError("TABLE stored")).contains("cannot be inferred");
+        assertThat(fixture.describeError("TABLE plain")).isEqualTo("no error");
+    }
+
+    /** Draws renames, an exchange of names or a replaced table, and then columns that could capture a name or join a star. */
+    private static List<String> drawChanges(Random random) {
+        List<String> columns = new ArrayList<>(List.of("price", "cost", "owner_id"));
+        Collections.shuffle(columns, random);
+        String rename = "ALTER TABLE items RENAME %s TO %s";
+        String first = columns.get(0);
+        String second = columns.get(1);
+        List<String> changes = new ArrayList<>(
+                switch (random.nextInt(5)) {
+                    case 0 -> List.of(rename.formatted(first, "margin"));
+                    case 1 -> List.of(rename.formatted(first, "renamed_1"), rename.formatted(second, "renamed_2"));
+                    case 2 -> List.of(rename.formatted(first, "replaced"), rename.formatted(second, first));
+                    case 3 -> List.of(rename.formatted(first, "replaced"), "ALTER TABLE items ADD " + first + " int");
+                    default ->
+                        List.of(
+                                rename.formatted(first, "exchanged"),
+                                rename.formatted(second, first),
+                                rename.formatted("exchanged", second));
+                });
+        if (random.nextBoolean()) {
+            changes.add("ALTER TABLE items ADD rank int, ADD region int");
+        }
+        if (random.nextBoolean()) {
+            changes.add("ALTER TABLE items RENAME TO old_items");
+            changes.add("CREATE TABLE items (id int PRIMARY KEY, price int, cost int, owner_id int)");
+        }
+        return changes;
+    }
+
+    private static PlannerFixture createViews(String definition) {
+        PlannerFixture fixture = new PlannerFixture();
+        fixture.setContext(CREATION);
+        return fixture.applyDdl(TABLES + """
+                CREATE VIEW plain AS %1$s;
+                CREATE MATERIALIZED VIEW stored AS %1$s;
+                CREATE VIEW dependent AS SELECT * FROM stored""".formatted(definition));
+    }
+
+    private static void assertUpgradeKeepsPlans(PlannerFixture fixture, String description) {
+        List<String> expected = explainViews(fixture);
+        upgrade(fixture, UnaryOperator.identity());
+        assertThat(explainViews(fixture)).as(description).isEqualTo(expected);
+    }
+
+    /** A scan of storage prints no definition, so the plans of the fragments follow. Ids of storage are left out. */
+    private static List<String> explainViews(PlannerFixture fixture) {
+        return Stream.concat(
+                        Stream.of("plain", "stored", "dependent")
+                                .map(name -> fixture.explainStatement("TABLE " + name)),
+                        findView(fixture, "stored").listFragments().stream()
+                                .map(fragment -> describeExpressions(fragment.rows())))
+                .map(text -> text.replaceAll("storage_\\d+", "storage"))
+                .toList();
+    }
+
+    /** Lists what a fragment stores and how it filters, which a later column of a scanned table does not change. */
+    private static String describeExpressions(Plan plan) {
+        List<String> expressions = new ArrayList<>();
+        Plans.visitExpressions(plan, expression -> expressions.add(expression.toString()));
+        return String.join("\n", expressions);
+    }
+
+    private static void upgrade(PlannerFixture fixture, UnaryOperator<String> textChange) {
+        fixture.setCatalog(
+                ViewUpgrade.upgradeViews(markOutdated(fixture.getCatalog(), textChange), new SystemCatalog(List.of())));
+    }
+
+    private static Catalog markOutdated(Catalog catalog, UnaryOperator<String> textChange) {
+        Map<Integer, ViewDefinition> views = new TreeMap<>(catalog.views());
+        views.replaceAll((id, view) -> new ViewDefinition(
+                id,
+                view.name(),
+                view.materialized(),
+                view.columnNames(),
+                textChange.apply(view.queryText()),
+                view.plan(),
+                view.dependencyIds(),
+                view.indexes(),
+                view.fragments(),
+                view.resultTable(),
+                null,
+                null,
+                0,
+                null));
+        return new Catalog(
+                catalog.version(), catalog.nextId(), catalog.tables(), views, catalog.users(), catalog.settings());
+    }
+
+    private static ViewDefinition findView(PlannerFixture fixture, String name) {
+        return fixture.getCatalog().views().values().stream()
+                .filter(view -> view.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static List<Integer> listStorageIds(Catalog catalog) {
+        return catalog.tables().values().stream()
+                .flatMap(table -> table.name().startsWith("$view_storage_")
+                        ? Stream.of(table.id())
+                        : table.accumulations().stream().map(TableDefinition.LocalAccumulation::id))
+                .toList();
+    }
+}
