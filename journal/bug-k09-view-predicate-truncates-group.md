@@ -12,6 +12,7 @@ wider read, and cached under it.
 
 **Fix.** `Optimizer.createViewScan` derives both from `ViewFragment.selectKeyConjuncts`, and accepts no access path from its caller. So that such reads
 keep their index, that method now also yields the group conditions of an OR, and comparisons with a value that fails for all rows or for none.
+Hidden tables that are already wrong are [rebuilt by the upgrade](bug-k55-upgrade-keeps-old-plans.md).
 
 **Cost.** A read by `current_setting()` no longer uses the cache of anchored groups.
 

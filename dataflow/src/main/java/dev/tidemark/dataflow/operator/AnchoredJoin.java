@@ -285,7 +285,7 @@ record AnchoredJoin(
 
     /** Returns whether {@code plan} only joins, filters and projects tables, and cannot fail. */
     private static boolean isPlain(Plan plan) {
-        return !ViewScanCompiler.canFail(plan)
+        return !Plans.canFail(plan)
                 && !Plans.containsNode(
                         plan,
                         node -> !(node instanceof Plan.Scan

@@ -95,7 +95,7 @@ public final class FragmentChanges {
         return Collections.unmodifiableSet(divisibleTableIds);
     }
 
-    /** Returns whether {@code failure} means that a range of changes is no longer retained, or too large to hold. */
+    /** Returns whether {@code failure} means that a range of changes is no longer retained, too large to hold, or not enough to go by. */
     public static boolean requiresRecomputation(SqlException failure) {
         return failure.getState() == SqlState.SNAPSHOT_TOO_OLD || failure.getState() == SqlState.OUT_OF_MEMORY;
     }

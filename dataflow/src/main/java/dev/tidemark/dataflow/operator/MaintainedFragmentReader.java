@@ -184,6 +184,12 @@ final class MaintainedFragmentReader {
             return changes == null ? null : start.addChanges(changes, keyColumns.size(), timestamp);
         } catch (MeteredSource.BudgetExceededException _) {
             return null;
+        } catch (SqlException e) {
+            // The shared timestamp may precede the reader's, which is the oldest that its transaction keeps readable.
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            return null;
         }
     }
 

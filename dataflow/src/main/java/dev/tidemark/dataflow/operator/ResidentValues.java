@@ -95,8 +95,9 @@ final class ResidentValues implements ValueMultiset {
         counts.forEach(consumer::accept);
     }
 
+    /** Release 0.2.0 stored a {@code bpchar} as a String, which equals the {@link PaddedText} of later ones. */
     private boolean hasEqualNeighbor(Object value) {
-        return !(value instanceof Long || value instanceof String)
+        return !(value instanceof Long)
                 && (Values.compare(value, counts.lowerKey(value)) == 0
                         || Values.compare(value, counts.higherKey(value)) == 0);
     }

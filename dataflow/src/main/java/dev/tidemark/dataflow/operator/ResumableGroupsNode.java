@@ -4,6 +4,9 @@ import com.google.common.collect.Lists;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -24,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * @param stateful the operator for every other use
  */
 record ResumableGroupsNode(Node stateful, Supplier<Lookup> lookup) implements Node {
+    /** A left error row of a join has no known right columns, so no look-up finds it. {@link FragmentChanges#requiresRecomputation} holds for this. */
+    private static final SqlError UNKNOWN_GROUP =
+            SqlError.of(SqlState.SNAPSHOT_TOO_OLD, "a row that fails the view has changed, and its group is unknown");
+
     /**
      * What resuming needs, compiled on first use.
      *
@@ -72,9 +79,11 @@ record ResumableGroupsNode(Node stateful, Supplier<Lookup> lookup) implements No
         Map<Bytes, Row> keys = new HashMap<>();
         changes.drain(update -> {
             Row key = Row.of(keyColumns.stream().map(update.row()::get).toArray());
-            // A left error row of a join has no known right columns, and is in no group that can be looked up.
-            if (!Arrays.asList(key.getValues()).contains(ErrorRows.UNKNOWN)
-                    && keys.putIfAbsent(KeyCodec.encodeRow(key), key) == null) {
+            if (Arrays.asList(key.getValues()).contains(ErrorRows.UNKNOWN)) {
+                memory.close();
+                throw SqlException.createAbort(UNKNOWN_GROUP);
+            }
+            if (keys.putIfAbsent(KeyCodec.encodeRow(key), key) == null) {
                 memory.reserveBytes(Execution.estimateBytes(key));
             }
         });

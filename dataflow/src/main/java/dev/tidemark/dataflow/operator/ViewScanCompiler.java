@@ -127,12 +127,6 @@ final class ViewScanCompiler {
      * error depends on its order, so a dataflow could retract an error that the maintainer never counted.
      */
     private static boolean canInputFail(Plan rows) {
-        return canFail(rows instanceof Plan.Project project ? project.input() : rows);
-    }
-
-    static boolean canFail(Plan plan) {
-        List<Expression> expressions = new ArrayList<>();
-        Plans.visitNodes(plan, node -> expressions.addAll(Plans.listOwnExpressions(node)));
-        return expressions.stream().anyMatch(LinearPlan::canFail);
+        return Plans.canFail(rows instanceof Plan.Project project ? project.input() : rows);
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.primitives.Booleans;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expressions;
@@ -38,6 +39,10 @@ public final class Accumulator {
 
     private final RowSizeLimit limit;
     private final @Nullable Evaluator filter;
+
+    /** Selects the groups of a read of stored rows, or is null for all groups. */
+    private final @Nullable RowSelector groupSelector;
+
     private final Evaluator[] keys;
     private final Evaluator[] extremes;
     private final Evaluator[] sums;
@@ -64,10 +69,20 @@ public final class Accumulator {
 
     /** Creates the accumulator that computes what {@code reduction} returns, whether or not a replica stores that. */
     public Accumulator(ReadSpec.Accumulate reduction) {
-        this(reduction.accumulation(), reduction.stored() == null ? RowSizeLimit.QUERY : RowSizeLimit.VIEW);
+        this(
+                reduction.accumulation(),
+                reduction.stored() == null ? RowSizeLimit.QUERY : RowSizeLimit.VIEW,
+                reduction.stored() instanceof ReadSpec.StoredAccumulation stored
+                        ? RowSelector.compile(stored.condition(), stored.filter())
+                        : null);
     }
 
     public Accumulator(Accumulation accumulation, RowSizeLimit limit) {
+        this(accumulation, limit, null);
+    }
+
+    private Accumulator(Accumulation accumulation, RowSizeLimit limit, @Nullable RowSelector groupSelector) {
+        this.groupSelector = groupSelector;
         this.limit = limit;
         filter = accumulation.filter() == null ? null : ExpressionCompiler.compile(accumulation.filter());
         int keyWidth = accumulation.keys().size();
@@ -126,6 +141,9 @@ public final class Accumulator {
         evaluateKeys(keys, 0, row, keyValues);
         evaluateKeys(extremes, keys.length, row, extremeValues);
         evaluateAll(sums, row, sumValues);
+        if (!isGroupSelected()) {
+            return;
+        }
         AccumulatedGroup group = getGroup();
         if (rowError != null) {
             group.addError(summarizeError(rowError), diff);
@@ -136,6 +154,16 @@ public final class Accumulator {
                 valueBytes += extremeBytes > MAX_UNCOUNTED_EXTREME_BYTES ? extremeBytes : 0;
             }
         }
+    }
+
+    /**
+     * The table's filter also selects the rows for which it throws, whose changes must not be added to stored rows that lack their
+     * group. An error 54000 is exempt, because replicas do not answer from stored rows while they have one.
+     */
+    private boolean isGroupSelected() {
+        return groupSelector == null
+                || (rowError != null && rowError.state() == SqlState.PROGRAM_LIMIT_EXCEEDED)
+                || groupSelector.matches(Row.of(keyValues));
     }
 
     /** Counts an error that occurred before the accumulation, in the group whose keys are all NULL. */

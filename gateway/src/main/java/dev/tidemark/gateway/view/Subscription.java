@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,10 @@ public final class Subscription implements UpdateCursor {
     private @Nullable UpdateCursor pending;
     private boolean discardsPending;
     private boolean isSnapshotPending;
+
+    /** Evaluates the query at the starting timestamp only for its errors, which a resumed {@link #dataflow} does not know. */
+    private @Nullable Supplier<Dataflow> startCheck;
+
     private Deque<Long> windowTimestamps = new ArrayDeque<>();
     private long windowNanos;
     private long reportedProgress = Long.MIN_VALUE;
@@ -128,6 +133,7 @@ public final class Subscription implements UpdateCursor {
         Environment environment = QueryEnvironments.create(window, request.context(), cancellation, limits);
         if (!request.sendsSnapshot() && compiled.isStateless()) {
             dataflow = compiled.resume(environment, startTimestamp);
+            startCheck = Plans.canFail(plan) ? () -> compiled.start(environment, DataflowPlan.Mode.ONE_SHOT) : null;
         } else {
             dataflow = compiled.start(environment, DataflowPlan.Mode.LIVE);
             pending = dataflow.hydrate(startTimestamp);
@@ -179,6 +185,7 @@ public final class Subscription implements UpdateCursor {
 
     @Override
     public @Nullable List<Update> next() {
+        checkStartingRows();
         if (pending == null && windowTimestamps.isEmpty()) {
             if (isProgressDue()) {
                 return List.of(createProgressRow());
@@ -207,6 +214,20 @@ public final class Subscription implements UpdateCursor {
         windowNanos += System.nanoTime() - startNanos;
         progressIsDue |= !output.isEmpty();
         return output;
+    }
+
+    /** An error from before the start would cancel a later one, whose row would then be sent as deleted. */
+    private void checkStartingRows() {
+        if (startCheck == null) {
+            return;
+        }
+        try (Dataflow check = startCheck.get()) {
+            check.hydrate(frontier).drain(_ -> {});
+            if (check.getErrors().findFirst() instanceof SqlError error) {
+                throw error.toException();
+            }
+        }
+        startCheck = null;
     }
 
     private void loadNextWindow() {
@@ -239,7 +260,7 @@ public final class Subscription implements UpdateCursor {
                 piece.addAll(batch);
             }
         }
-        SqlError error = batch == null ? findError() : null;
+        SqlError error = batch == null ? dataflow.getErrors().findFirst() : null;
         if (error != null) {
             if (output.isEmpty()) {
                 throw error.toException();
@@ -258,17 +279,6 @@ public final class Subscription implements UpdateCursor {
             isSnapshotPending = false;
         }
         return true;
-    }
-
-    /** A resumed dataflow also sees the retraction of errors from before its start, which are not errors of the result. */
-    private @Nullable SqlError findError() {
-        List<SqlError> present = new ArrayList<>();
-        dataflow.getErrors().forEach((error, count) -> {
-            if (count > 0) {
-                present.add(error);
-            }
-        });
-        return present.isEmpty() ? null : present.getFirst();
     }
 
     private boolean isProgressDue() {

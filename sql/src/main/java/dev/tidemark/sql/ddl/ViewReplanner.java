@@ -8,6 +8,7 @@ import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.ddl.PlanTerms.StoredColumn;
 import dev.tidemark.sql.expression.StatementContext;
@@ -163,13 +164,23 @@ final class ViewReplanner {
                 positions.stream().map(bound.origins()::get).toList());
     }
 
-    /** A column that only the stored plan reads was renamed, and its name now means something else. A key may only have broken ties. */
+    /** A column that only the stored plan reads was renamed, and its name now means something else. */
     private boolean hasStoredColumns(ViewDefinition view, PlanTerms terms) {
-        Map<Integer, Set<Integer>> namedColumns = Objects.requireNonNull(view.namedColumns());
         return Sets.difference(Set.copyOf(storedColumns), Set.copyOf(terms.listColumns())).stream()
-                .allMatch(column -> namedColumns
-                                .getOrDefault(column.tableId(), Set.of())
-                                .contains(column.position())
-                        || catalog.getTable(column.tableId()).primaryKey().contains(column.position()));
+                .allMatch(column -> namesColumn(view, column) || mayBeUnnamed(column));
+    }
+
+    /** A plan also reads a key to break ties, and a column that is or was NOT NULL to tell the matches of an outer join. */
+    private boolean mayBeUnnamed(StoredColumn column) {
+        TableDefinition table = catalog.getTable(column.tableId());
+        return stored.namedColumns() != null
+                ? !namesColumn(stored, column)
+                : table.primaryKey().contains(column.position());
+    }
+
+    private static boolean namesColumn(ViewDefinition view, StoredColumn column) {
+        return Objects.requireNonNull(view.namedColumns())
+                .getOrDefault(column.tableId(), Set.of())
+                .contains(column.position());
     }
 }

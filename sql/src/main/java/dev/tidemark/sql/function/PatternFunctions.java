@@ -5,6 +5,9 @@ import com.google.re2j.Matcher;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueMeter;
 import java.nio.charset.StandardCharsets;
@@ -32,6 +35,20 @@ final class PatternFunctions {
                             RegularExpressions.createMatcher(text, pattern, "i").find());
 
     private PatternFunctions() {}
+
+    /**
+     * Returns an expression that is NULL exactly if {@code value} is. For {@code regexp_match} it captures no groups, so it accepts
+     * the patterns whose groups are refused, as the stored constraints of release 0.2.0 need.
+     */
+    static Expression omitCapturedGroups(Expression value) {
+        if (!(value instanceof Expression.Call call && call.function().startsWith("regexp_match("))) {
+            return value;
+        }
+        Expression matches = new Expression.Call(
+                call.function().replace("regexp_match", "regexp_like"), call.arguments(), SqlType.BOOLEAN);
+        return new Expression.Case(
+                List.of(matches), List.of(Expressions.TRUE), new Expression.Constant(null, SqlType.BOOLEAN));
+    }
 
     static boolean isMatchOperator(String name) {
         return MATCH_OPERATORS.containsKey(name.startsWith("!") ? name.substring(1) : name);

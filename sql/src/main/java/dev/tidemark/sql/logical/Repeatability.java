@@ -24,7 +24,7 @@ public final class Repeatability {
     }
 
     /** Gives every LIMIT in the tree a total order. */
-    static Relation breakAllTies(PlanningContext context, Relation relation) {
+    public static Relation breakAllTies(PlanningContext context, Relation relation) {
         return mapLimits(
                 orderLimits(context, relation),
                 topK -> withInput(

@@ -52,6 +52,11 @@ public final class Plans {
         return containsNode(plan, node -> node instanceof Plan.Scan || node instanceof Plan.ViewScan);
     }
 
+    /** Returns whether an expression of {@code plan} may throw for some rows and not for others. */
+    public static boolean canFail(Plan plan) {
+        return containsNode(plan, node -> listOwnExpressions(node).stream().anyMatch(LinearPlan::canFail));
+    }
+
     public static boolean callsSleep(Plan plan) {
         return containsNode(
                 plan,

@@ -16,6 +16,7 @@ import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
@@ -102,7 +103,9 @@ final class DataStatementPlanner {
             case DataStatement.Subscribe subscribe -> {
                 BoundQuery query = binder.bindQuery(subscribe.query());
                 columns = Relations.concat(SUBSCRIBE_COLUMNS, describeColumns(query));
-                Plan plan = createPlan(query.relation(), query.outputs());
+                // A resumed subscription must break ties as the first one did, whatever the join order is by then.
+                Plan plan = createPlan(
+                        Repeatability.breakAllTies(context.getPlanning(), query.relation()), query.outputs());
                 Plans.checkIndependentOfTime(plan, "SUBSCRIBE to a query");
                 yield new Action.Subscribe(
                         plan,

@@ -15,6 +15,7 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateLayout;
 import dev.tidemark.sql.plan.ExtremeLookups;
@@ -22,6 +23,7 @@ import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -156,13 +158,29 @@ final class FragmentPlanner {
         if (key instanceof Expression.Tuple tuple) {
             tuple.elements().forEach(element -> addDiscriminators(element, columns));
         } else if (key instanceof Expression.Case choice && key.type().kind() == TypeKind.RECORD) {
-            choice.results().forEach(result -> addDiscriminators(result, columns));
+            addGuardedDiscriminators(choice, columns);
         } else if (key.type().equals(SqlType.of(TypeKind.BPCHAR))) {
             // A cast to text would drop the trailing spaces.
             columns.add(Intrinsics.createRepresentation(key));
         } else if (key.type().kind() != TypeKind.RECORD && Values.canDiffer(key.type())) {
             Expression text = Functions.BUILT_IN.castExpression(key, SqlType.TEXT, CastContext.EXPLICIT);
             columns.add(ConstantFolder.bindContext(text, StatementContext.EMPTY));
+        }
+    }
+
+    /** A result of {@code choice}, such as the argument of an aggregate with FILTER, may fail for the rows that do not select it. */
+    private static void addGuardedDiscriminators(Expression.Case choice, List<Expression> columns) {
+        List<Expression> results = Relations.concat(choice.results(), List.of(choice.otherwise()));
+        for (int index = 0; index < results.size(); index++) {
+            List<Expression> discriminators = new ArrayList<>();
+            addDiscriminators(results.get(index), discriminators);
+            for (Expression discriminator : discriminators) {
+                List<Expression> guarded = new ArrayList<>(
+                        Collections.nCopies(results.size(), new Expression.Constant(null, discriminator.type())));
+                guarded.set(index, discriminator);
+                Expression otherwise = guarded.removeLast();
+                columns.add(new Expression.Case(choice.conditions(), List.copyOf(guarded), otherwise));
+            }
         }
     }
 }

@@ -1,0 +1,24 @@
+# K55: an upgrade kept the plans and the stored rows of old views
+
+**Found by** the independent tester of recovery, a model.
+
+**Symptom.** Views of 0.2.0 returned other rows than their definitions. Hidden tables kept rows that old functions, or
+[a truncated group](bug-k09-view-predicate-truncates-group.md), had made wrong. A default stayed rounded after its column was widened.
+
+**Cause.** The catalog stores a view's plan, and nothing planned its text again.
+
+**Fix.** A view has a `plannerVersion`. A gateway that sees an older one, after a start or a restore, commits one catalog change (`ViewUpgrade`) in which each
+such view has a new plan, and storage with new ids. Until then new connections wait, and the binder refuses the view with 57P03.
+
+The text alone does not say what a view means. Tables and columns may have been renamed or added, and the time zone, `'now'` and settings were
+fixed into the plan. `ViewReplanner` hides later columns and relations, tries former names (`FormerNames`) and contexts (`CreationContexts`), and takes the
+candidate whose `PlanTerms` are closest to the stored plan's. If none binds, or two readings are as likely, the view fails its reads with 0A000 and the remedy.
+This is inference: if three or more names were permuted among themselves, a wrong reading can be the closest.
+
+**Open: rounded defaults.** Defaults and checks have no stored text. For `numeric(5,2) DEFAULT 1.234`, release 0.2.0 stored the constant 1.23, and widening
+relabeled it as `numeric`. That catalog equals the one of `numeric DEFAULT 1.23`, so no upgrade can return 1.234 for one and 1.23 for the other, and a refusal would
+break every correct numeric default. Setting the default again repairs it.
+
+**Cost.** Every materialized view is rebuilt once, and reads are slower until then. `ViewDefinition` has two more stored components.
+
+**Tests.** `ViewUpgradeTest`, with random renames; `ReleaseCompatibilityTest`, on the files and backups of each release.
