@@ -8,6 +8,7 @@ import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.plan.PlanCache;
 import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.transaction.TransactionMachine;
+import dev.tidemark.gateway.view.CatalogUpgrader;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
@@ -229,8 +230,8 @@ final class StatementPreparer {
         try {
             return planner.apply(catalog);
         } catch (SqlException e) {
-            Catalog latest =
-                    resources.coordinator().refreshCatalog(resources.activity().getCancellation());
+            Catalog latest = CatalogUpgrader.awaitUpgradedCatalog(
+                    resources.coordinator(), resources.activity().getCancellation());
             if (latest.version() == catalog.version()) {
                 throw e;
             }
