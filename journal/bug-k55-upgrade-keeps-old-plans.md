@@ -21,4 +21,4 @@ break every correct numeric default. Setting the default again repairs it.
 
 **Cost.** Every materialized view is rebuilt once, and reads are slower until then. `ViewDefinition` has two more stored components.
 
-**Tests.** `ViewUpgradeTest`, with random renames; `ReleaseCompatibilityTest`, on the files and backups of each release.
+**Tests.** `ViewUpgradeTest`, with random renames. `UpgradedDefinitionsTest` restores a backup of 0.2.0, and has the rounded default as an expected failure.

@@ -9,4 +9,4 @@
 **Fix.** The upgrade [plans views again](bug-k55-upgrade-keeps-old-plans.md). A NULL test of `regexp_match` captures no groups, at no cost. A stored
 expression that uses the text of such a group is still refused, because the old result could differ from PostgreSQL's.
 
-**Tests.** `ViewUpgradeTest`; `FailingRowTest.constraintThatOnlyTestsForAMatchAcceptsAnyGroups`.
+**Tests.** `UpgradedDefinitionsTest`; `FailingRowTest.constraintThatOnlyTestsForAMatchAcceptsAnyGroups`.

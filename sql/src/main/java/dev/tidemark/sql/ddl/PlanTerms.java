@@ -101,8 +101,10 @@ final class PlanTerms {
         return Set.copyOf(inputs).size() == 1 ? inputs.getFirst() : addTerm("union", inputs);
     }
 
+    /** The result stands for the arguments alone, because releases differ in how they order and filter those. */
     private Object addAggregate(AggregateCall call, List<Object> columns) {
-        return addTerm(call.function(), addExpressions(call.getOperands(), columns));
+        addTerm("operands of " + call.function(), addExpressions(call.getOperands(), columns));
+        return addTerm(call.function(), addExpressions(call.arguments(), columns));
     }
 
     /** Extends {@code columns} to {@code width} by results of {@code operation}. */

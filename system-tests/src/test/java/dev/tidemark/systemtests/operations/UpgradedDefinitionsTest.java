@@ -1,0 +1,49 @@
+package dev.tidemark.systemtests.operations;
+
+import static dev.tidemark.systemtests.operations.SampleDatabase.queryText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.systemtests.fixture.TestCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Restores the definitions that release 0.2.0 planned wrongly. {@code src/test/backups/definitions.sql} lists them. */
+class UpgradedDefinitionsTest {
+    private static TestCluster cluster;
+    private static Connection connection;
+
+    @BeforeAll
+    static void restoreBackup() throws Exception {
+        cluster = TestCluster.start(1);
+        connection = cluster.connect();
+        Path backup = Path.of("src", "test", "backups", "definitions-0.2.0.backup");
+        BackupTest.runBackupCommand("restore", backup.toAbsolutePath(), cluster).getSuccessfulOutput();
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        connection.close();
+        cluster.close();
+    }
+
+    @Test
+    void viewsEqualTheirDefinitions() throws SQLException {
+        assertThat(queryText(connection, "TABLE aisle_contents")).isEqualTo("4 {1,2} {90,20}");
+        assertThat(queryText(connection, "TABLE seals ORDER BY id")).isEqualTo("1 1 'true', 2 1 'false'");
+        assertThat(queryText(connection, "TABLE daily_masses ORDER BY 1")).isEqualTo("2027-03-01 90, 2027-03-02 20");
+        assertThat(queryText(connection, "TABLE aisle_columns ORDER BY 1")).isEqualTo("floor integer, id integer");
+    }
+
+    /** An open bug, so the inner assertion is expected to fail: release 0.2.0 stored only the rounded value. */
+    @Test
+    void expectedFailureDefaultOfAWidenedColumnIsExact() throws SQLException {
+        String rate = queryText(connection, "INSERT INTO tariffs (id) VALUES (1) RETURNING rate");
+
+        assertThatThrownBy(() -> assertThat(rate).isEqualTo("2.75")).isInstanceOf(AssertionError.class);
+    }
+}
