@@ -14,4 +14,5 @@ sequences nor session fences, so no consistent state of the log follows from the
 **Remaining.** A worker cannot return to a timestamp whose data it has discarded: beyond the history retention, or before a dropped table or a purge.
 It keeps the files and says so. Unless the log still starts at timestamp 0 or another replica can return, the cluster needs a backup.
 
-**Tests.** `ForceRejoinTest`, and `CheckpointRollbackTest`, which compares with a replica that never had the later entries.
+**Tests.** `ForceRejoinTest`, and `CheckpointRollbackTest`, which compares with a replica that never had the later entries. Its
+`returnsToATimestampBeforeItsHistoryIsExpectedToFail` shows what remains.

@@ -1,8 +1,10 @@
 package dev.tidemark.worker.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -60,6 +62,21 @@ class CheckpointRollbackTest {
                 assertThat(readTable(ahead, tableId, state.lastTimestamp(), end))
                         .isEmpty();
             }
+        }
+    }
+
+    /** Expected to fail: this is a known issue, and the outer assertion passes only while it is open. */
+    @Test
+    void returnsToATimestampBeforeItsHistoryIsExpectedToFail() throws IOException {
+        TestLog log = new TestLog(1);
+        log.appendEntry(TestSchema.createCatalogChange(TestSchema.TOTALS));
+        ClusterState state = computeState(log);
+        log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getNextTimestamp()));
+        try (TestReplica replica = new TestReplica()) {
+            log.applyTo(replica.getReplica());
+            String obstacle = replica.tryRollBack(state);
+
+            assertThatThrownBy(() -> assertThat(obstacle).isNull()).hasMessageContaining("history starts");
         }
     }
 
