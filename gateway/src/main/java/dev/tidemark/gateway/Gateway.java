@@ -12,6 +12,7 @@ import dev.tidemark.gateway.monitor.SystemRelations;
 import dev.tidemark.gateway.plan.PlanCache;
 import dev.tidemark.gateway.session.ConnectionTask;
 import dev.tidemark.gateway.session.GatewayServices;
+import dev.tidemark.gateway.view.UniqueKeyRepair;
 import dev.tidemark.gateway.view.ViewMaintenance;
 import dev.tidemark.gateway.wire.FrontendConnection;
 import dev.tidemark.log.LeaderClient;
@@ -69,6 +70,7 @@ public final class Gateway implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Channel listener;
     private final ViewMaintenance viewMaintenance;
+    private final UniqueKeyRepair uniqueKeyRepair;
 
     private Gateway(
             int nodeId,
@@ -94,6 +96,7 @@ public final class Gateway implements AutoCloseable {
                 services.coordinator(),
                 new SystemCatalog(services.systemRelations().getObjects()),
                 meters);
+        this.uniqueKeyRepair = UniqueKeyRepair.start(services.coordinator());
     }
 
     /** Listens at once. Until the cluster is available, connections are refused with 57P03. */
@@ -200,6 +203,7 @@ public final class Gateway implements AutoCloseable {
             return;
         }
         viewMaintenance.close();
+        uniqueKeyRepair.close();
         listener.close().awaitUninterruptibly();
         endTask();
         services.registry().startDraining();

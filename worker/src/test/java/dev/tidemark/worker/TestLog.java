@@ -37,7 +37,16 @@ public final class TestLog implements LogFeed {
     private volatile boolean isSilent;
 
     public TestLog(int partitionCount) {
+        this(partitionCount, true);
+    }
+
+    /** Unless {@code isUpgraded}, the log starts like one of release 0.3.0. */
+    public TestLog(int partitionCount, boolean isUpgraded) {
         this.partitionCount = partitionCount;
+        if (isUpgraded) {
+            LogFormat.writeControlRecord(
+                    control, new ControlRecord.DataUpgraded(ControlRecord.DataUpgraded.UNIQUE_KEYS_VERIFIED));
+        }
     }
 
     public synchronized long getLastTimestamp() {

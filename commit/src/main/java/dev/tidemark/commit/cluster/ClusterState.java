@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param servedMillis for how long the cluster has served clients, which is the clock of all retentions
  * @param fencedSessionStart no session that started before this timestamp may write; this stands for the fences that
  *     {@code fencedSessionIds} has evicted
+ * @param dataVersion see {@link ControlRecord.DataUpgraded}
  */
 public record ClusterState(
         long lastTimestamp,
@@ -46,9 +47,10 @@ public record ClusterState(
         long restoreTimestamp,
         long servedMillis,
         long fencedSessionStart,
-        long maxEarlyIdTime) {
+        long maxEarlyIdTime,
+        int dataVersion) {
     public static final ClusterState INITIAL = new ClusterState(
-            0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0, 0);
+            0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0, 0, 0);
 
     private static final int FORMAT_VERSION = 1;
     static final int MAX_FENCED_SESSION_COUNT = 50_000;
@@ -136,6 +138,7 @@ public record ClusterState(
         private long servedMillis = servedMillis();
         private long fencedSessionStart = fencedSessionStart();
         private long maxEarlyIdTime = maxEarlyIdTime();
+        private int dataVersion = dataVersion();
 
         void apply(ControlRecord record) {
             switch (record) {
@@ -154,6 +157,7 @@ public record ClusterState(
                 }
                 case ControlRecord.EarlyOutcomesAllowed(long maxIdTime) ->
                     maxEarlyIdTime = Math.max(maxEarlyIdTime, maxIdTime);
+                case ControlRecord.DataUpgraded(int version) -> dataVersion = Math.max(dataVersion, version);
                 case ControlRecord.StageOpened opened ->
                     setStage(opened.stageId(), new OpenStage(opened.gatewayInstance(), Bytes.EMPTY));
                 case ControlRecord.ChunkAppended chunk ->
@@ -199,7 +203,8 @@ public record ClusterState(
                     restoreTimestamp,
                     servedMillis,
                     fencedSessionStart,
-                    maxEarlyIdTime);
+                    maxEarlyIdTime,
+                    dataVersion);
         }
     }
 

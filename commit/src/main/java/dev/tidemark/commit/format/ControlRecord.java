@@ -40,6 +40,19 @@ public sealed interface ControlRecord {
     @Tag(2)
     record EarlyOutcomesAllowed(long maxIdTime) implements ControlRecord {}
 
+    /**
+     * Notes a step of repairing the data that releases up to 0.3.0 derived from tables, which invalid commits could damage. A
+     * {@code version} below the current one has no effect.
+     */
+    @Tag(3)
+    record DataUpgraded(int version) implements ControlRecord {
+        /** Workers build all indexes and local accumulations again. It precedes every transaction of a later release. */
+        public static final int DERIVED_KEYSPACES_REBUILT = 1;
+
+        /** The key table of each unique constraint holds exactly the keys of its table. */
+        public static final int UNIQUE_KEYS_VERIFIED = 2;
+    }
+
     /** Starts a stage of the gateway process {@code gatewayInstance}. */
     @Tag(0x43240E23)
     record StageOpened(long stageId, long gatewayInstance) implements ControlRecord {}

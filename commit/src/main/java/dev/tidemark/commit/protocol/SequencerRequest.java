@@ -17,6 +17,7 @@ public sealed interface SequencerRequest
                 SequencerRequest.ClaimRows,
                 SequencerRequest.AppendChunk,
                 SequencerRequest.AllocateSequence,
+                SequencerRequest.ReadDataVersion,
                 SequencerRequest.Propose {
     /** Makes every request for {@code ids} that was sent earlier end in a mismatch, unless it has already committed. */
     record Barrier(List<TransactionId> ids) implements SequencerRequest {}
@@ -51,6 +52,9 @@ public sealed interface SequencerRequest
 
     /** Hands out the next {@code count} values of a sequence. The value of the response is the first of them. */
     record AllocateSequence(int sequenceId, int count) implements SequencerRequest {}
+
+    /** Asks for the version of the last {@link ControlRecord.DataUpgraded}, which is the value of the response. */
+    record ReadDataVersion() implements SequencerRequest {}
 
     /** Appends a record that changes the topology or retention, drops a stage or fences a session. */
     record Propose(ControlRecord record) implements SequencerRequest {}

@@ -88,6 +88,9 @@ public final class Sequencer {
         locks = new LockHistory(state.lastTimestamp());
         lastDecayMicros = clock.getMonotonicMicros();
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
+        if (state.dataVersion() == 0) {
+            entryWriter.appendControl(DataUpgrade.createFirstRecord(state.catalog()));
+        }
     }
 
     /** Orders {@code request}. {@code recipient} is completed through a later {@link Batch}. */
@@ -110,6 +113,12 @@ public final class Sequencer {
                 entryWriter.sendAfterCommit(recipient, stageCommits.recordClaim(claim));
             case SequencerRequest.AllocateSequence allocation ->
                 entryWriter.sendAfterCommit(recipient, allocateSequence(allocation));
+            case SequencerRequest.ReadDataVersion _ ->
+                entryWriter.sendAfterCommit(
+                        recipient,
+                        new Done(
+                                entryWriter.takeTimestamp(),
+                                entryWriter.getState().dataVersion()));
             case SequencerRequest.Propose(ControlRecord record) ->
                 entryWriter.sendAfterCommit(recipient, appendProposal(record));
         }
@@ -269,6 +278,9 @@ public final class Sequencer {
         ClusterState state = entryWriter.getState();
         if (request.catalogVersion() != state.catalog().version()) {
             return new SequencerResponse.CatalogMismatch();
+        }
+        if (DataUpgrade.mustWait(request, state)) {
+            return createMismatch(false, DataUpgrade.RETRY_DELAY_MICROS);
         }
         long absentTimestamp = 0;
         for (CommitRequest.TransactionEnd transaction : request.transactions()) {
@@ -458,7 +470,7 @@ public final class Sequencer {
             case TransactionId.Session session ->
                 state.isSessionFenced(session.sessionId())
                         ? SqlError.of(
-                                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                        SqlState.REQUEST_FENCED,
                                         "session " + session.sessionId()
                                                 + " can no longer write, because a look-up of session outcomes has fenced it")
                                 .withHint("Connect again.")

@@ -2,10 +2,12 @@ package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.control.GatewayStatus;
+import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -150,6 +152,19 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     @Override
     public OutcomeStore getOutcomes() {
         return new ClusterOutcomeStore(services);
+    }
+
+    @Override
+    public int readDataVersion(Cancellation cancellation) {
+        return Math.toIntExact(services.sequencer()
+                .sendRequest(new SequencerRequest.ReadDataVersion(), cancellation)
+                .value());
+    }
+
+    @Override
+    public void raiseDataVersion(int version, Cancellation cancellation) {
+        services.sequencer()
+                .sendRequest(new SequencerRequest.Propose(new ControlRecord.DataUpgraded(version)), cancellation);
     }
 
     @Override

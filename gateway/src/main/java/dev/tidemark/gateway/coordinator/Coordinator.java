@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerProtocol;
@@ -41,6 +42,12 @@ public interface Coordinator {
             Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation);
 
     OutcomeStore getOutcomes();
+
+    /** Returns the version of the log's last {@link ControlRecord.DataUpgraded}. */
+    int readDataVersion(Cancellation cancellation);
+
+    /** Appends a {@link ControlRecord.DataUpgraded} with {@code version}. */
+    void raiseDataVersion(int version, Cancellation cancellation);
 
     /** Returns the stored tables. The caller must hold the history that it reads. */
     ClusterSource openSource(Cancellation cancellation);

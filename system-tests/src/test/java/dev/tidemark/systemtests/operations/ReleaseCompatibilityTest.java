@@ -1,11 +1,18 @@
 package dev.tidemark.systemtests.operations;
 
-import dev.tidemark.systemtests.fixture.CommandResult;
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.operations.SampleDatabase.queryText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
@@ -19,26 +26,18 @@ import org.junit.jupiter.params.provider.MethodSource;
  * bin/test -pl system-tests -am -Dtest=ReleaseCompatibilityTest#recordRelease -Dtidemark.release=VERSION}.
  */
 class ReleaseCompatibilityTest {
-    private static final Path ARCHIVE_DIRECTORY =
-            Path.of("src", "test", "releases").toAbsolutePath();
-
-    /** A data directory belongs to one address. This one is below the range of the other tests' ports. */
-    private static final String[] SETTINGS = {
-        "cluster-name=release", "rpc-port=9871", "log-replicas=127.0.0.1:9871", "partitions=2"
-    };
-
     @TempDir
     Path directory;
 
     @ParameterizedTest
     @MethodSource("listArchives")
     void opensTheFilesOfARelease(Path archive) throws Exception {
-        CommandResult.run(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()))
-                .getSuccessfulOutput();
+        ReleaseArchive files = new ReleaseArchive(directory);
+        files.unpackFiles(archive);
         boolean isFirstRelease = archive.endsWith("0.1.0.tar.gz");
         ThrowingConsumer<Connection> verifier =
                 isFirstRelease ? SampleDatabase::verifyFirstRelease : SampleDatabase::verify;
-        try (TestCluster cluster = startOnDataDirectory();
+        try (TestCluster cluster = files.startCluster();
                 Connection connection = cluster.connect()) {
             verifier.accept(connection);
             if (!isFirstRelease) {
@@ -47,41 +46,91 @@ class ReleaseCompatibilityTest {
         }
         try (TestCluster cluster = TestCluster.start(1);
                 Connection connection = cluster.connect()) {
-            BackupTest.runBackupCommand("restore", directory.resolve("backup"), cluster)
-                    .getSuccessfulOutput();
+            BackupTest.runBackupCommand("restore", files.getBackup(), cluster).getSuccessfulOutput();
             verifier.accept(connection);
+        }
+    }
+
+    /** A wrong retraction has deleted row 0 of {@code documents}, and a stage of {@code imports} has a diff of -2. */
+    @Test
+    void repairsWhatInvalidStagesHaveDamaged() throws Exception {
+        try (TestCluster cluster = startOnDamagedFiles("0.3.0-invalid-stages");
+                Connection connection = cluster.connect()) {
+            assertThat(queryText(connection, "SELECT count(*), min(id) FROM documents"))
+                    .isEqualTo("10000 1");
+            assertThat(queryText(connection, "SELECT count(*) FROM imports")).isEqualTo("10000");
+            assertThat(queryText(connection, "SELECT id FROM documents WHERE owner_id = 0"))
+                    .isEmpty();
+            assertThat(queryText(connection, "SELECT * FROM owner_counts")).isEqualTo("1 10000");
+            assertThat(queryText(connection, "INSERT INTO documents VALUES (0, 0, 0, 'again') RETURNING id"))
+                    .isEqualTo("0");
+            assertThatThrownBy(() -> executeAll(connection, "INSERT INTO documents VALUES (-1, 0, 1, 'copy')"))
+                    .hasMessageContaining("documents_code_key");
+            waitForLogMessages(
+                    cluster,
+                    "table documents may be damaged: in partition-",
+                    "table imports may be damaged",
+                    "its constraint documents_code_key differ");
+        }
+    }
+
+    /** The last transaction retracts a row of {@code holds} wrongly, and inserts a row that no view of {@code sales} can evaluate. */
+    @Test
+    void appliesTheEntryThatStoppedTheNode() throws Exception {
+        try (TestCluster cluster = startOnDamagedFiles("0.3.0-invalid-entry");
+                Connection connection = cluster.connect()) {
+            assertThat(queryText(connection, "SELECT * FROM holds")).isEqualTo("2 7");
+            assertThat(queryText(connection, "SELECT id FROM holds WHERE priority = 7"))
+                    .isEqualTo("2");
+            assertThat(queryText(connection, "SELECT * FROM hold_counts")).isEqualTo("7 1");
+            assertThat(queryText(connection, "SELECT id FROM sales")).isEqualTo("1");
+            for (String view : List.of("tagged_sales", "priced_sales", "matching_sales")) {
+                assertThatThrownBy(() -> queryText(connection, "SELECT * FROM " + view))
+                        .isInstanceOf(SQLException.class);
+            }
+            executeAll(connection, "DELETE FROM sales");
+            assertThat(queryText(connection, "SELECT * FROM matching_sales")).isEqualTo("0");
+            waitForLogMessages(cluster, "table holds may be damaged");
         }
     }
 
     @Test
     @EnabledIfSystemProperty(named = "tidemark.release", matches = ".+")
     void recordRelease() throws Exception {
-        try (TestCluster cluster = startOnDataDirectory();
+        ReleaseArchive files = new ReleaseArchive(directory);
+        try (TestCluster cluster = files.startCluster();
                 Connection connection = cluster.connect()) {
             SampleDatabase.create(connection);
-            BackupTest.runBackupCommand("create", directory.resolve("backup"), cluster)
-                    .getSuccessfulOutput();
+            BackupTest.runBackupCommand("create", files.getBackup(), cluster).getSuccessfulOutput();
             long timestamp = cluster.getReport().lastTimestamp();
             TestCluster.waitUntil(
                     "the worker has stored all rows",
                     () -> cluster.getReport().nodes().get(1).heartbeat().partitions().stream()
                             .allMatch(partition -> partition.durableTimestamp() >= timestamp));
         }
-        Path archive =
-                Files.createDirectories(ARCHIVE_DIRECTORY).resolve(System.getProperty("tidemark.release") + ".tar.gz");
-        CommandResult.run(new ProcessBuilder(
-                        "tar", "-czf", archive.toString(), "-C", directory.toString(), "data", "backup"))
-                .getSuccessfulOutput();
+        files.packFiles(System.getProperty("tidemark.release"));
+    }
+
+    private TestCluster startOnDamagedFiles(String name) throws Exception {
+        ReleaseArchive files = new ReleaseArchive(directory);
+        files.unpackFiles(ReleaseArchive.ARCHIVE_DIRECTORY.resolve("damaged").resolve(name + ".tar.gz"));
+        return files.startCluster();
+    }
+
+    private static void waitForLogMessages(TestCluster cluster, String... messages) {
+        Path logFile = cluster.getLocalCluster().getNode(1).getLogFile();
+        for (String message : messages) {
+            TestCluster.waitUntil("the node logs: " + message, () -> {
+                try {
+                    return Files.readString(logFile).contains(message);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        }
     }
 
     static Stream<Path> listArchives() throws IOException {
-        return Files.list(ARCHIVE_DIRECTORY);
-    }
-
-    private TestCluster startOnDataDirectory() throws Exception {
-        return TestCluster.start(
-                1,
-                Stream.concat(Stream.of(SETTINGS), Stream.of("data-dir=" + directory.resolve("data")))
-                        .toArray(String[]::new));
+        return Files.list(ReleaseArchive.ARCHIVE_DIRECTORY).filter(Files::isRegularFile);
     }
 }

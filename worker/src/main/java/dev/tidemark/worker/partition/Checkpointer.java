@@ -129,6 +129,7 @@ final class Checkpointer {
         // Draining comes first: a run that is released afterwards may still be listed by this checkpoint.
         List<Run> garbage = tasks.directory().drainGarbage();
         Catalog catalog = tables.getCatalog();
+        int version = tables.getManifestVersion();
         Map<Integer, SealedKeyspace> keyspaces = new HashMap<>();
         tables.getKeyspaces().forEach((id, keyspace) -> keyspaces.put(id, sealKeyspace(keyspace)));
         List<CompletableFuture<Manifest.StageEntry>> stageEntries = stages.captureAll();
@@ -141,7 +142,7 @@ final class Checkpointer {
                     horizon,
                     keyspaceEntries,
                     awaitStages(stageEntries),
-                    Manifest.CURRENT_VERSION);
+                    version);
             publishManifest(manifest);
             tasks.directory().scheduleDeletion(garbage);
             return manifest;

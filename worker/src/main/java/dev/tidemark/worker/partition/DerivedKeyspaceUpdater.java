@@ -115,6 +115,11 @@ final class DerivedKeyspaceUpdater {
         return hasStarted;
     }
 
+    /** Forgets the deferred changes of {@code derived}, which is about to be replaced. */
+    void discardDeferredChanges(DerivedKeyspace derived) {
+        deferredKeyspaces.remove(derived.getId());
+    }
+
     private DerivedKeyspaceBuilder createBuilder(StoredTable table, DerivedKeyspace derived) {
         return new DerivedKeyspaceBuilder(tasks.directory(), table, derived);
     }

@@ -32,7 +32,10 @@ public record Manifest(
         Map<Integer, KeyspaceEntry> keyspaces,
         List<StageEntry> stages,
         int version) {
-    static final int CURRENT_VERSION = 1;
+    static final int CURRENT_VERSION = 2;
+
+    /** The version of release 0.3.0, and of any replica that has yet to apply a {@code ControlRecord.DataUpgraded}. */
+    static final int UNVERIFIED_VERSION = 1;
 
     private static final String FILE_NAME = "manifest";
 
@@ -85,7 +88,7 @@ public record Manifest(
     }
 
     static Manifest createEmpty(int partition) {
-        return new Manifest(partition, 0, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of(), CURRENT_VERSION);
+        return new Manifest(partition, 0, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of(), UNVERIFIED_VERSION);
     }
 
     public Set<Long> collectRunIds() {

@@ -20,7 +20,7 @@ import java.util.Map;
 final class ManifestUpgrade {
     private ManifestUpgrade() {}
 
-    /** Returns {@code manifest} in the current version, after storing that in {@code directory}. */
+    /** Returns {@code manifest} in at least {@link Manifest#UNVERIFIED_VERSION}, after storing that in {@code directory}. */
     static Manifest upgradeManifest(Manifest manifest, Path directory) throws IOException {
         Verify.verify(
                 manifest.version() <= Manifest.CURRENT_VERSION,
@@ -28,7 +28,7 @@ final class ManifestUpgrade {
                 directory,
                 manifest.version(),
                 Manifest.CURRENT_VERSION);
-        if (manifest.version() == Manifest.CURRENT_VERSION) {
+        if (manifest.version() >= Manifest.UNVERIFIED_VERSION) {
             return manifest;
         }
         Map<Integer, Manifest.KeyspaceEntry> keyspaces = new HashMap<>(manifest.keyspaces());
@@ -56,7 +56,7 @@ final class ManifestUpgrade {
                 manifest.horizon(),
                 keyspaces,
                 stages,
-                Manifest.CURRENT_VERSION);
+                Manifest.UNVERIFIED_VERSION);
         Manifest.getFile(directory).write(upgraded);
         return upgraded;
     }

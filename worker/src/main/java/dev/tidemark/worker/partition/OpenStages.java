@@ -98,7 +98,7 @@ final class OpenStages {
             StoredTable table = tables.findWrittenTable(entry.getKey());
             List<Bytes> chunks = entry.getValue().takeSmallChunks();
             if (table != null && chunks != null) {
-                tables.applyChanges(table, table.sumChunks(chunks), timestamp);
+                tables.applyChunks(table, chunks, timestamp);
                 stage.remove(entry.getKey());
                 byteCount += chunks.stream().mapToInt(Bytes::getLength).sum();
             }

@@ -163,6 +163,10 @@ public final class PartitionReplica implements AutoCloseable {
         for (ControlRecord record : controlRecords) {
             applyControlRecord(record, entry.lastTimestamp());
         }
+        if (controlRecords.stream().anyMatch(ControlRecord.DataUpgraded.class::isInstance)) {
+            tables.upgradeTables(horizon.since(), entry.lastTimestamp());
+        }
+        tables.rebuildDamagedTables(entry.lastTimestamp());
         checkpointer.recordAppliedBytes(tables.finishEntry());
         if (!getFailure().isDone()) {
             appliedTimestamp = entry.lastTimestamp();

@@ -1,7 +1,10 @@
 package dev.tidemark.worker.partition;
 
 import com.google.common.base.Verify;
+import com.google.common.collect.Maps;
+import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.Horizon;
@@ -14,15 +17,25 @@ import dev.tidemark.worker.table.DerivedKeyspace;
 import dev.tidemark.worker.table.KeyspaceProvider;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of a replica under its current catalog. The apply thread changes it, and any thread reads it. */
 final class TableSet {
     private final ReplicaTasks tasks;
     private final DerivedKeyspaceUpdater updater;
+    private final DamageReporter damageReporter;
+
+    /** The tables whose derived keyspaces are built again at the end of the current entry. */
+    private final Set<Integer> damagedTableIds = new HashSet<>();
+
+    /** Whether the replica has applied a {@link ControlRecord.DataUpgraded}. Until then, its derived keyspaces may be wrong. */
+    private boolean isUpgraded;
+
     private volatile State state = new State(Catalog.INITIAL, Map.of(), Map.of());
 
     private record State(Catalog catalog, Map<Integer, StoredTable> tables, Map<Integer, Keyspace> keyspaces) {}
@@ -30,6 +43,8 @@ final class TableSet {
     TableSet(ReplicaTasks tasks, Manifest manifest) {
         this.tasks = tasks;
         this.updater = new DerivedKeyspaceUpdater(tasks);
+        this.damageReporter = new DamageReporter(tasks);
+        this.isUpgraded = manifest.version() == Manifest.CURRENT_VERSION;
         bindTables(manifest.catalog(), Map.of(), manifest.keyspaces(), manifest.timestamp());
     }
 
@@ -64,8 +79,56 @@ final class TableSet {
     }
 
     void applyChanges(StoredTable table, List<RowChange> changes, long timestamp) {
-        table.applyChanges(changes, timestamp);
+        if (!table.applyChanges(changes, timestamp)) {
+            recordDamage(table, timestamp);
+        }
         updater.applyChanges(table, changes, timestamp);
+    }
+
+    /** Applies the sum of the staged updates in {@code chunks} like the changes of a small transaction. */
+    void applyChunks(StoredTable table, List<Bytes> chunks, long timestamp) {
+        applyChanges(table, table.sumChunks(chunks, () -> recordDamage(table, timestamp)), timestamp);
+    }
+
+    /** Returns the version of a checkpoint of the current state. */
+    int getManifestVersion() {
+        return isUpgraded ? Manifest.CURRENT_VERSION : Manifest.UNVERIFIED_VERSION;
+    }
+
+    /** Treats all tables as damaged, and searches their history since {@code since} for those that are. Only the first call has an effect. */
+    void upgradeTables(long since, long timestamp) {
+        if (!isUpgraded) {
+            isUpgraded = true;
+            damagedTableIds.addAll(state.tables().keySet());
+            rebuildDamagedTables(timestamp);
+            state.tables()
+                    .values()
+                    .forEach(table -> damageReporter.startHistoryCheck(getCatalog(), table, since, timestamp));
+        }
+    }
+
+    /** Replaces the derived keyspaces of damaged tables by new ones, built from the rows at {@code timestamp}, which ends an entry. */
+    void rebuildDamagedTables(long timestamp) {
+        if (damagedTableIds.isEmpty()) {
+            return;
+        }
+        Map<Integer, Keyspace> retained = new HashMap<>(state.keyspaces());
+        for (StoredTable table :
+                Maps.filterKeys(state.tables(), damagedTableIds::contains).values()) {
+            for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
+                retained.remove(derived.getId());
+                updater.discardDeferredChanges(derived);
+            }
+        }
+        damagedTableIds.clear();
+        bindTables(getCatalog(), retained, Map.of(), timestamp);
+    }
+
+    private void recordDamage(StoredTable table, long timestamp) {
+        damageReporter.reportDamage(getCatalog(), table.getDefinition(), timestamp);
+        if (isUpgraded) {
+            damagedTableIds.add(table.getId());
+        }
     }
 
     /** Makes {@code batches} visible at {@code timestamp}, and becomes an owner of the runs that it uses. */
@@ -103,7 +166,7 @@ final class TableSet {
             return existing != null ? existing : openKeyspace(options, stored.get(id), needsBuild);
         });
         Map<Integer, StoredTable> tables = new HashMap<>();
-        catalog.tables().forEach((id, definition) -> tables.put(id, new StoredTable(definition, provider)));
+        catalog.tables().forEach((id, definition) -> tables.put(id, new StoredTable(definition, provider, isUpgraded)));
         State previous = state;
         state = new State(catalog, tables, keyspaces);
         previous.keyspaces().forEach((id, keyspace) -> {

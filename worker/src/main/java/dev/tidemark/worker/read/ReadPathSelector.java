@@ -57,7 +57,7 @@ final class ReadPathSelector {
                     table, createPrefixRanges(listPartitionKeys(equal.keys(), partition)), true, true, null);
         }
         ReadPath best = null;
-        for (DeltaTarget source : table.getDeltaTargets()) {
+        for (DeltaTarget source : table.getReadSources()) {
             Coverage coverage = source.getKeyspace().getCoverage();
             if (!coverage.contains(firstTimestamp)
                     || !coverage.contains(lastTimestamp)

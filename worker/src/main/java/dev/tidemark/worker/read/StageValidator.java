@@ -3,6 +3,8 @@ package dev.tidemark.worker.read;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Cursor;
@@ -16,15 +18,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Finds a staged insertion that would leave two rows with one primary key. Not thread-safe. */
+/**
+ * Finds a staged insertion that would leave two rows with one primary key. As a backstop against defects of gateways, it also
+ * refuses a stage that retracts a row that is not stored. Not thread-safe.
+ */
 final class StageValidator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StageValidator.class);
+
     private final StoredTable table;
     private final Snapshot storedRows;
     private final DeltaLayer stage;
     private final List<Bytes> stagedKeys;
     private final long afterTimestamp;
     private @Nullable Row duplicate;
+    private boolean hasInvalidChange;
 
     private StageValidator(StoredTable table, List<DeltaBatch> batches, WorkerProtocol.ValidateStage request) {
         this.table = table;
@@ -44,9 +54,21 @@ final class StageValidator {
                 replica.captureStage(request.stageId()).get(request.tableId());
         Row duplicate = table == null || table.isAdditive() || batches == null
                 ? null
-                : new StageValidator(table, batches.join(), request).findDuplicate(replica);
+                : new StageValidator(table, batches.join(), request).checkStage(replica);
         List<Update> updates = duplicate == null ? List.of() : List.of(new Update(duplicate, 1));
         return new WorkerProtocol.Rows(updates, List.of(), List.of(), 0);
+    }
+
+    /** Returns a duplicate, which explains any invalid change of its key. */
+    private @Nullable Row checkStage(PartitionReplica replica) {
+        Row duplicateRow = findDuplicate(replica);
+        if (duplicateRow == null && hasInvalidChange) {
+            String message = "could not serialize access: the staged changes of table "
+                    + table.getDefinition().name() + " do not match its rows at timestamp " + storedRows.getTimestamp();
+            LOGGER.warn(message);
+            throw new SqlException(SqlState.SERIALIZATION_FAILURE, message);
+        }
+        return duplicateRow;
     }
 
     private @Nullable Row findDuplicate(PartitionReplica replica) {
@@ -57,6 +79,7 @@ final class StageValidator {
                 return duplicate;
             }
         }
+        hasInvalidChange = false;
         Cursor sums = stage.openDeltaCursor();
         for (boolean found = sums.seek(new byte[0]); found && duplicate == null; found = sums.next()) {
             checkSum(sums);
@@ -82,7 +105,9 @@ final class StageValidator {
 
     private void checkSum(Cursor sum) {
         long addedCount = DiffList.sumDiffs(sum.readValue());
-        if (addedCount > 1 || (addedCount == 1 && storedRows.get(sum.copyKey()) != null)) {
+        byte[] storedRow = storedRows.get(sum.copyKey());
+        hasInvalidChange |= !table.isValidChange(sum.readValue(), storedRow);
+        if (addedCount > 1 || (addedCount == 1 && storedRow != null)) {
             DiffList.forEach(sum.readValue(), (encoded, diff) -> {
                 if (diff > 0) {
                     duplicate = table.decodeRow(encoded);

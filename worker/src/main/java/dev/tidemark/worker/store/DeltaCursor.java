@@ -1,7 +1,7 @@
 package dev.tidemark.worker.store;
 
-import com.google.common.base.Verify;
 import dev.tidemark.core.ByteReader;
+import java.util.Arrays;
 
 /** Returns the sum of delta runs as entries with one timestamp, and omits the keys whose deltas cancel. */
 final class DeltaCursor extends Cursor {
@@ -41,6 +41,7 @@ final class DeltaCursor extends Cursor {
         return true;
     }
 
+    /** An invalid stage may insert several values for one key. The greatest wins, so that all replicas stay equal. */
     private void resolveDiffList() {
         ByteReader list = readValue();
         int listOffset = valueOffset - list.getPosition();
@@ -49,13 +50,13 @@ final class DeltaCursor extends Cursor {
             long diff = list.readSigned();
             int length = list.readCount();
             int offset = list.skip(length);
-            if (diff != -1) {
-                Verify.verify(
-                        diff == 1 && isTombstone(),
-                        "the stage committed at %s has a diff of %s or two insertions for one key",
-                        commitTimestamp,
-                        diff);
-                valueOffset = listOffset + offset;
+            int start = listOffset + offset;
+            if (diff > 0
+                    && (isTombstone()
+                            || Arrays.compareUnsigned(
+                                            value, start, start + length, value, valueOffset, valueOffset + valueLength)
+                                    > 0)) {
+                valueOffset = start;
                 valueLength = length;
             }
         }

@@ -1,8 +1,8 @@
 package dev.tidemark.worker.table;
 
-import com.google.common.base.Verify;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowReference;
 import dev.tidemark.core.Bytes;
@@ -125,11 +125,12 @@ public final class ReferencedRows implements AutoCloseable {
 
     private void addIndexedChunk(Iterator<byte[]> primaryKeys, List<Bytes> chunks) {
         Snapshot rows = rowLayers.openSnapshot(reference.timestamp());
+        // If a damaged index refers to a row that does not exist, the checksum tells whether the chunk is still right.
         addChunk(
-                Iterators.transform(
-                        primaryKeys,
-                        key -> Verify.verifyNotNull(
-                                rows.get(key), "an index entry refers to a row that does not exist")),
+                Streams.stream(primaryKeys)
+                        .map(rows::get)
+                        .filter(Objects::nonNull)
+                        .iterator(),
                 chunks);
     }
 

@@ -1,9 +1,9 @@
 package dev.tidemark.worker.table;
 
-import com.google.common.base.Verify;
 import com.google.common.collect.Lists;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Multiset;
@@ -24,6 +24,7 @@ import dev.tidemark.worker.store.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,10 +38,15 @@ public final class StoredTable implements DeltaTarget {
     private final Keyspace rows;
     private final ChangeHistory history;
     private final List<DeltaTarget> deltaTargets;
+    private final List<DeltaTarget> readSources;
     private final List<DerivedKeyspace> derivedKeyspaces = new ArrayList<>();
 
-    /** Binds {@code definition} to keyspaces. Those of earlier versions of the definition stay in use. */
-    public StoredTable(TableDefinition definition, KeyspaceProvider provider) {
+    /**
+     * Binds {@code definition} to keyspaces. Those of earlier versions of the definition stay in use.
+     *
+     * @param trustsDerivedKeyspaces whether reads may use the indexes and accumulations
+     */
+    public StoredTable(TableDefinition definition, KeyspaceProvider provider, boolean trustsDerivedKeyspaces) {
         this.definition = definition;
         this.rows = provider.getKeyspace(definition.id(), createRowOptions(definition), false);
         this.history = new ChangeHistory(provider.getKeyspace(
@@ -51,6 +57,7 @@ public final class StoredTable implements DeltaTarget {
         }
         deltaTargets = Stream.<DeltaTarget>concat(Stream.of(this), derivedKeyspaces.stream())
                 .toList();
+        readSources = trustsDerivedKeyspaces ? deltaTargets : List.of(this);
     }
 
     public TableDefinition getDefinition() {
@@ -105,6 +112,11 @@ public final class StoredTable implements DeltaTarget {
         return deltaTargets;
     }
 
+    /** Returns the rows and those derived keyspaces that reads may use. */
+    public List<DeltaTarget> getReadSources() {
+        return readSources;
+    }
+
     public boolean isAdditive() {
         return definition.kind() == TableKind.ACCUMULATION;
     }
@@ -127,8 +139,13 @@ public final class StoredTable implements DeltaTarget {
         return Row.of(values);
     }
 
-    /** Applies the transaction at {@code timestamp} to the rows and the history. Apply thread only. */
-    public void applyChanges(List<RowChange> changes, long timestamp) {
+    /**
+     * Applies the transaction at {@code timestamp} to the rows and the history. Apply thread only.
+     *
+     * @return false if it has noticed an invalid change. That is applied like any other, because not every replica notices it.
+     */
+    public boolean applyChanges(List<RowChange> changes, long timestamp) {
+        boolean isValid = true;
         ByteWriter diffList = new ByteWriter(128);
         for (RowChange change : isAdditive() ? sumByKey(changes) : changes) {
             byte[] key = change.key().getArray();
@@ -138,7 +155,7 @@ public final class StoredTable implements DeltaTarget {
                 rows.add(key, timestamp, Objects.requireNonNull(newValue));
             } else {
                 if (change.oldRow() != null) {
-                    verifyRetraction(key, change.oldRow(), timestamp);
+                    isValid &= mayRetractRow(key, change.oldRow());
                     DiffList.write(diffList, change.oldRow().getEncoded(), -1);
                 }
                 if (newValue != null) {
@@ -148,6 +165,7 @@ public final class StoredTable implements DeltaTarget {
             }
             history.appendChange(key, timestamp, diffList.toByteArray());
         }
+        return isValid;
     }
 
     /** Returns a view of {@code changes} whose rows have all columns. */
@@ -155,8 +173,11 @@ public final class StoredTable implements DeltaTarget {
         return Lists.transform(changes, this::padChange);
     }
 
-    /** Returns the sum of the staged updates in {@code chunks} as the changes of one transaction. */
-    public List<RowChange> sumChunks(List<Bytes> chunks) {
+    /**
+     * Returns the sum of the staged updates in {@code chunks} as the changes of one transaction. If it is invalid, this calls
+     * {@code invalidSumListener}, and the changes leave the same rows as the sorted chunks would.
+     */
+    public List<RowChange> sumChunks(List<Bytes> chunks, Runnable invalidSumListener) {
         Multiset<Row> updates = new Multiset<>();
         chunks.forEach(chunk -> LogFormat.readUpdates(chunk, updates::add));
         int keyWidth = definition.primaryKey().size();
@@ -167,12 +188,13 @@ public final class StoredTable implements DeltaTarget {
             if (isAdditive()) {
                 additions.add(new RowChange(key, null, AdditiveRows.multiply(row, diff, keyWidth)));
             } else {
-                Verify.verify(
-                        Math.abs(diff) == 1, "a staged row of table %s has multiplicity %s", definition.name(), diff);
+                if (Math.abs(diff) != 1) {
+                    invalidSumListener.run();
+                }
                 changes.merge(
                         key,
                         diff < 0 ? new RowChange(key, row, null) : new RowChange(key, null, row),
-                        StoredTable::pairChanges);
+                        (first, second) -> pairChanges(first, second, invalidSumListener));
             }
         });
         return isAdditive() ? additions : List.copyOf(changes.values());
@@ -193,14 +215,21 @@ public final class StoredTable implements DeltaTarget {
         return sums.values();
     }
 
-    private static RowChange pairChanges(RowChange first, RowChange second) {
-        RowChange retraction = first.newRow() == null ? first : second;
-        RowChange insertion = first.newRow() == null ? second : first;
-        Verify.verify(
-                retraction.newRow() == null && insertion.oldRow() == null,
-                "a stage has two rows with key %s",
-                first.key());
-        return new RowChange(first.key(), retraction.oldRow(), insertion.newRow());
+    private static RowChange pairChanges(RowChange first, RowChange second, Runnable invalidSumListener) {
+        if ((first.oldRow() != null && second.oldRow() != null)
+                || (first.newRow() != null && second.newRow() != null)) {
+            invalidSumListener.run();
+        }
+        return new RowChange(
+                first.key(),
+                selectGreaterRow(first.oldRow(), second.oldRow()),
+                selectGreaterRow(first.newRow(), second.newRow()));
+    }
+
+    private static @Nullable Row selectGreaterRow(@Nullable Row left, @Nullable Row right) {
+        return left == null || (right != null && Arrays.compareUnsigned(right.getEncoded(), left.getEncoded()) > 0)
+                ? right
+                : left;
     }
 
     @Override
@@ -220,19 +249,30 @@ public final class StoredTable implements DeltaTarget {
         return true;
     }
 
+    /** Returns whether {@code diffList} turns {@code storedRow}, the current row with its key, into at most one row. */
+    public boolean isValidChange(ByteReader diffList, byte @Nullable [] storedRow) {
+        List<byte[]> retractions = new ArrayList<>(1);
+        List<byte[]> insertions = new ArrayList<>(1);
+        // Two copies of a row are as invalid as any greater number.
+        DiffList.forEach(
+                diffList,
+                (row, diff) -> (diff < 0 ? retractions : insertions)
+                        .addAll(Collections.nCopies(Math.abs(diff) == 1 ? 1 : 2, row)));
+        return insertions.size() <= 1
+                && (retractions.isEmpty()
+                        ? storedRow == null
+                        : retractions.size() == 1 && isSameRow(storedRow, retractions.getFirst()));
+    }
+
     /** Detects a stale commit where that needs no file access, which is on the rows that change most often. */
-    private void verifyRetraction(byte[] key, Row oldRow, long timestamp) {
+    private boolean mayRetractRow(byte[] key, Row oldRow) {
         Cursor version = rows.findUnsealedVersion(key);
-        if (version == null) {
-            return;
-        }
-        byte[] stored = version.copyValue();
-        Verify.verify(
-                Arrays.equals(stored, oldRow.getEncoded())
-                        || (stored != null && decodeRow(stored).equals(decodeRow(oldRow.getEncoded()))),
-                "the transaction at %s retracts a row of table %s that is not the stored row",
-                timestamp,
-                definition.name());
+        return version == null || isSameRow(version.copyValue(), oldRow.getEncoded());
+    }
+
+    private boolean isSameRow(byte @Nullable [] storedRow, byte[] row) {
+        return Arrays.equals(storedRow, row)
+                || (storedRow != null && decodeRow(storedRow).equals(decodeRow(row)));
     }
 
     private RowChange padChange(RowChange change) {

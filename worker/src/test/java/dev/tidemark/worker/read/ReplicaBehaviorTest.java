@@ -27,6 +27,7 @@ import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.Run;
+import dev.tidemark.worker.table.StoredTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -284,11 +285,15 @@ class ReplicaBehaviorTest {
     }
 
     @Test
-    void staleRetractionIsRejected() {
+    void staleRetractionIsNoticed() {
         log.addChanges(ITEMS_ID, TestSchema.createDeletions(0, 1));
         applyEntry();
-        log.addChanges(ITEMS_ID, TestSchema.createDeletions(0, 1));
-        assertThatThrownBy(this::applyEntry).hasMessageContaining("not the stored row");
+        StoredTable table = replica.getReplica().resolveTable(ITEMS_ID);
+
+        assertThat(table.applyChanges(TestSchema.createDeletions(1, 2), log.getNextTimestamp()))
+                .isTrue();
+        assertThat(table.applyChanges(TestSchema.createDeletions(0, 1), log.getNextTimestamp()))
+                .isFalse();
     }
 
     private List<Long> findDuplicateIds(long afterTimestamp, long... stagedIds) {

@@ -1,0 +1,154 @@
+package dev.tidemark.gateway.view;
+
+import com.google.common.hash.Hashing;
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.format.ControlRecord.DataUpgraded;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.coordinator.HistoryHold;
+import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.gateway.coordinator.SystemWrites;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableDefinition.UniqueConstraint;
+import dev.tidemark.sql.ddl.UniqueKeyRebuild;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the step {@link DataUpgraded#UNIQUE_KEYS_VERIFIED}: it compares the key table of each unique constraint with its table, and
+ * rebuilds those that differ. The sequencer holds the writes of those tables back meanwhile. Every gateway runs it until one has finished.
+ */
+public final class UniqueKeyRepair implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(UniqueKeyRepair.class);
+    private static final Duration READINESS_DELAY = Duration.ofMillis(50);
+
+    private final Coordinator coordinator;
+    private final PeriodicTask task = new PeriodicTask("unique-key-repair");
+    private final Cancellation cancellation = task.getCancellation();
+    private final Set<Integer> finishedKeyTableIds = new HashSet<>();
+
+    private UniqueKeyRepair(Coordinator coordinator) {
+        this.coordinator = coordinator;
+    }
+
+    /** Starts in the background; it does not wait for the cluster. */
+    public static UniqueKeyRepair start(Coordinator coordinator) {
+        UniqueKeyRepair repair = new UniqueKeyRepair(coordinator);
+        repair.task.start(READINESS_DELAY, repair::repairConstraints, () -> {});
+        return repair;
+    }
+
+    @Override
+    public void close() {
+        task.close();
+    }
+
+    private void repairConstraints() {
+        if (!coordinator.isReady()) {
+            return;
+        }
+        if (isPending()) {
+            for (TableDefinition table :
+                    coordinator.refreshCatalog(cancellation).tables().values()) {
+                for (UniqueConstraint constraint : table.uniqueConstraints()) {
+                    if (!finishedKeyTableIds.contains(constraint.keyTableId()) && isPending()) {
+                        repairConstraint(table, constraint);
+                        finishedKeyTableIds.add(constraint.keyTableId());
+                    }
+                }
+            }
+            coordinator.raiseDataVersion(DataUpgraded.UNIQUE_KEYS_VERIFIED, cancellation);
+        }
+        close();
+    }
+
+    private boolean isPending() {
+        return coordinator.readDataVersion(cancellation) < DataUpgraded.UNIQUE_KEYS_VERIFIED;
+    }
+
+    private void repairConstraint(TableDefinition table, UniqueConstraint constraint) {
+        if (hasExactKeys(table, constraint)) {
+            return;
+        }
+        LOG.error(
+                "table {} may be damaged: the keys of its constraint {} differ from its rows, and are being rebuilt",
+                table.name(),
+                constraint.name());
+        try {
+            SystemWrites.commitStatements(
+                    coordinator,
+                    List.of(
+                            createWrite(catalog ->
+                                    UniqueKeyRebuild.planDeletion(catalog.getTable(constraint.keyTableId()))),
+                            createWrite(catalog ->
+                                    UniqueKeyRebuild.planInsertion(catalog.getTable(table.id()), constraint))),
+                    new TransactionId.Session("unique-key-repair-" + UUID.randomUUID(), 1),
+                    cancellation);
+        } catch (SqlException e) {
+            // Repeating a write that is past a limit would hold the writes of clients back forever.
+            if (e.getState() != SqlState.OUT_OF_MEMORY && e.getState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+                throw e;
+            }
+            LOG.error(
+                    "constraint {} of table {} cannot be rebuilt; drop it and add it again: {}",
+                    constraint.name(),
+                    table.name(),
+                    e.getMessage());
+            return;
+        }
+        if (!hasExactKeys(table, constraint)) {
+            LOG.error(
+                    "rows of table {} violate its constraint {}; drop it, correct the duplicates and add it again",
+                    table.name(),
+                    constraint.name());
+        }
+    }
+
+    private boolean hasExactKeys(TableDefinition table, UniqueConstraint constraint) {
+        List<Integer> keyColumns =
+                IntStream.range(0, constraint.columns().size()).boxed().toList();
+        try (HistoryHold hold = coordinator.holdHistory(coordinator.readLatestTimestamp(cancellation))) {
+            return sumKeyHashes(table.id(), constraint.columns(), hold.getTimestamp())
+                    == sumKeyHashes(constraint.keyTableId(), keyColumns, hold.getTimestamp());
+        }
+    }
+
+    /** Returns the sum of the hashes of those values of {@code columns} that have no NULL. */
+    private long sumKeyHashes(int tableId, List<Integer> columns, long timestamp) {
+        AtomicLong sum = new AtomicLong();
+        coordinator
+                .openSource(cancellation)
+                .read(new ReadSpec(tableId, KeyCondition.ALL, null, new ReadSpec.Columns(columns)), timestamp)
+                .drain(update -> {
+                    if (!Arrays.asList(update.row().getValues()).contains(null)) {
+                        sum.addAndGet(Hashing.farmHashFingerprint64()
+                                .hashBytes(KeyCodec.encodeRow(update.row()).getArray())
+                                .asLong());
+                    }
+                });
+        return sum.get();
+    }
+
+    private static Statement createWrite(Function<Catalog, StatementPlan.Write> planner) {
+        return new Statement(
+                catalog -> ExecutablePlan.compile(planner.apply(catalog), catalog), StatementContext.EMPTY, null);
+    }
+}

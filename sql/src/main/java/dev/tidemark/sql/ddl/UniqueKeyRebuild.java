@@ -1,0 +1,35 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.sql.binder.BoundWrite;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Predicates;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.List;
+
+/** Plans the two writes that replace the contents of a unique constraint's key table. */
+public final class UniqueKeyRebuild {
+    private UniqueKeyRebuild() {}
+
+    public static StatementPlan.Write planDeletion(TableDefinition keyTable) {
+        PlanningContext planning = new PlanningContext();
+        Relation.Scan scan = planning.createScan(keyTable);
+        return BoundWrite.create(keyTable.id(), scan, BoundWrite.createRow(scan.columns()), null)
+                .createPlan(planning);
+    }
+
+    /** Inserts each key of {@code table} once, even if its rows violate {@code constraint}. */
+    public static StatementPlan.Write planInsertion(
+            TableDefinition table, TableDefinition.UniqueConstraint constraint) {
+        PlanningContext planning = new PlanningContext();
+        Relation.Scan scan = planning.createScan(table);
+        List<Expression.Column> key = scan.getColumns(constraint.columns());
+        Relation keys = Relations.createDistinct(
+                new Relation.Filter(scan, Relations.mapAll(key, Predicates::createIsNotNull)), key);
+        return BoundWrite.create(constraint.keyTableId(), keys, null, BoundWrite.createRow(key))
+                .createPlan(planning);
+    }
+}
