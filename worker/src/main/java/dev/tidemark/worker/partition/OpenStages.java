@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 
@@ -114,7 +116,16 @@ final class OpenStages {
             return false;
         }
         stage.forEach((tableId, staged) -> {
-            List<DeltaBatch> batches = staged.takeBatches();
+            List<DeltaBatch> batches;
+            try {
+                batches = staged.takeBatches();
+            } catch (CancellationException | CompletionException e) {
+                // A sort that finds corrupt data fails the replica first, which then never makes this entry visible.
+                if (tasks.failure().isDone()) {
+                    return;
+                }
+                throw e;
+            }
             StoredTable table = tables.findWrittenTable(tableId);
             if (staged.hasChecksumMismatch()) {
                 tasks.failure().complete(describeMismatch(stageId));

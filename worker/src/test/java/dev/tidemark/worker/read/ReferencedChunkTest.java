@@ -22,7 +22,11 @@ import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Memtable;
+import dev.tidemark.worker.store.RunDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +154,30 @@ class ReferencedChunkTest {
         commitStage();
         assertThat(replica.getReplica().getFailure()).isDone();
         assertThat(replica.getReplica().getAppliedTimestamp()).isEqualTo(chunkTimestamp);
+    }
+
+    @Test
+    void damagedBlockOfTheReferencedRowsFailsOnlyTheReplica() throws IOException {
+        scanFirstHalf().forEach(page -> log.addEncodedChanges(STAGE_ID, page));
+        long runId = replica.getReplica()
+                .getDurableManifest()
+                .keyspaces()
+                .get(ITEMS_ID)
+                .layers()
+                .getFirst()
+                .runIds()
+                .getFirst();
+        Path file = RunDirectory.getFile(replica.getReplica().getDirectory().getPath(), runId);
+        byte[] contents = Files.readAllBytes(file);
+        contents[contents.length / 10] ^= 1;
+        Files.write(file, contents, StandardOpenOption.WRITE);
+        replica.restart();
+        long timestamp = log.getLastTimestamp();
+
+        commitStage();
+
+        assertThat(replica.getReplica().getFailure()).isDone();
+        assertThat(replica.getReplica().getAppliedTimestamp()).isEqualTo(timestamp);
     }
 
     private List<EncodedChanges> scanFirstHalf() {
