@@ -21,6 +21,8 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.operator.DataflowPlan;
+import dev.tidemark.dataflow.source.Accumulator;
+import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -29,11 +31,13 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.function.ResolvedCall;
+import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +47,8 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The reads and the memory that plans need, counted rather than timed. */
 class DataflowCostTest {
@@ -448,6 +454,34 @@ class DataflowCostTest {
 
             assertThat(dataflow.getErrors().isEmpty()).isTrue();
         }
+    }
+
+    @Test
+    void catchUpKeepsFewErrorsInDetail() {
+        Expression failure =
+                new Expression.Raise(SqlError.of(SqlState.CHECK_VIOLATION, "failed"), createColumn(0), SqlType.INT8);
+        Plan plan = new Plan.Project(createScan(UNINDEXED), List.of(failure));
+        try (Dataflow dataflow = DataflowPlan.compile(plan, TestPlans.CATALOG).resume(database, 0)) {
+            database.beginTransaction();
+            database.listRows(UNINDEXED, 0).forEach(row -> database.deleteRow(UNINDEXED, row));
+            dataflow.advance(1).drain(_ -> {});
+
+            assertThat(dataflow.getErrors().getDistinctCount()).isBetween(1, 2000);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"make_time, 3", "make_date, 3", "chr, 1"})
+    void accumulationCountsErrorsWithoutTheirNumbers(String function, int argumentCount) {
+        Expression call = Functions.BUILT_IN.resolveFunction(
+                function, Collections.nCopies(argumentCount, new Expression.Column(0, SqlType.INT4)));
+        Accumulator accumulator = new Accumulator(new Accumulation(null, List.of(call), List.of()));
+        LongStream.range(0, 100).forEach(index -> accumulator.add(Row.of(2_000_000 + index), 1));
+
+        List<Long> errorCounts = new ArrayList<>();
+        AdditiveRows.getCount(accumulator.drain().getFirst().row(), 1)
+                .forEachError((_, count) -> errorCounts.add(count));
+        assertThat(errorCounts).containsExactly(100L);
     }
 
     private Dataflow startLive(Plan plan) {

@@ -7,7 +7,9 @@ import dev.tidemark.dataflow.Dataflow;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 
 /** The root of the operators of one execution. It separates the error rows from the result. */
@@ -54,7 +56,14 @@ public final class RunningDataflow implements Dataflow {
         }
         // Only a net retraction is certain to refer to an error that was added before, in detail or in summary.
         Multiset<SqlError> errorChanges = new Multiset<>();
-        UpdateCursor changes = separateErrors(root.advance(previous, timestamp), errorChanges::add);
+        // All changes of one error must be counted in the same form, so this set never shrinks.
+        Set<SqlError> detailedErrors = new HashSet<>();
+        UpdateCursor changes = separateErrors(root.advance(previous, timestamp), (error, diff) -> {
+            if (detailedErrors.size() < MAX_DETAILED_ERROR_COUNT || errors.getCount(error) != 0) {
+                detailedErrors.add(error);
+            }
+            errorChanges.add(detailedErrors.contains(error) ? error : Accumulator.summarizeError(error), diff);
+        });
         return Cursors.concatenate(List.of(changes, Cursors.defer(Cursors.EMPTY, () -> {
             errorChanges.forEach(this::addError);
             return Cursors.EMPTY;

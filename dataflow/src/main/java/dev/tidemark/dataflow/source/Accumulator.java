@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Accumulator {
     private static final Pattern QUOTED_TEXT = Pattern.compile("(?s)\".*\"");
+
+    /** A number that is neither part of a type's name nor a limit of size. */
+    private static final Pattern NUMBER = Pattern.compile("(?<![\\w(])-?\\d++(?:\\.\\d++)?+(?:E-?\\d++)?+(?! MiB)");
+
     private static final int MAX_BUFFERED_GROUP_COUNT = 1 << 14;
     private static final int MAX_BUFFERED_BYTES = 4 << 20;
 
@@ -97,9 +101,13 @@ public final class Accumulator {
         sumValues = new Object[sums.length];
     }
 
-    /** Returns {@code error} without the input values in its texts, so that any number of rows yield few distinct errors. */
+    /**
+     * Returns {@code error} without the input values in its texts, so that any number of rows yield few distinct errors. A message
+     * must quote every input that is not a number. Views store the result, and a retraction must repeat it.
+     */
     public static SqlError summarizeError(SqlError error) {
-        return SqlError.of(error.state(), QUOTED_TEXT.matcher(error.message()).replaceFirst("\"...\""));
+        String message = QUOTED_TEXT.matcher(error.message()).replaceFirst("\"...\"");
+        return SqlError.of(error.state(), NUMBER.matcher(message).replaceAll("..."));
     }
 
     /** Returns the additive rows of {@code input}, possibly several per key, in bounded memory. */

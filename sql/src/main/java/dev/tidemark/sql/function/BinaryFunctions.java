@@ -92,7 +92,7 @@ final class BinaryFunctions {
 
     private static void checkUtf8(String encoding) {
         if (!ValueFormats.isUtf8Name(encoding)) {
-            throw SqlException.createUnsupported("encoding " + encoding);
+            throw SqlException.createUnsupported("encoding " + ValueErrors.quoteInput(encoding));
         }
     }
 
