@@ -50,6 +50,13 @@ public final class MemoryContext implements AutoCloseable {
         return ScopedValue.where(CURRENT, this).call(work);
     }
 
+    /** Throws if the statement that this context belongs to has been cancelled. */
+    public void throwIfCancelled() {
+        if (client != null) {
+            client.throwIfCancelled();
+        }
+    }
+
     public MemoryContext createChild() {
         return client == null ? this : new MemoryContext(this, client);
     }

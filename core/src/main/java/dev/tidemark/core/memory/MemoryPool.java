@@ -323,6 +323,10 @@ public final class MemoryPool {
             }
         }
 
+        void throwIfCancelled() {
+            cancellation.get().throwIfCancelled();
+        }
+
         /** Returns once {@code root} may hold its bytes and {@code pendingBytes} more, which it adds to {@code context}. */
         void awaitCapacity(MemoryContext root, MemoryContext context, long pendingBytes) {
             long heldBytes = root.getUsedBytes();

@@ -8,16 +8,21 @@ import dev.tidemark.core.Values;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueFormats;
 import dev.tidemark.sql.value.ValueMeter;
+import dev.tidemark.sql.value.WorkMeter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The operators and functions on one-dimensional arrays. */
 final class ArrayFunctions {
+    private static final int MAX_LINEAR_SEARCH_COUNT = 16;
+    private static final int STEPS_PER_SORTED_ELEMENT = 16;
+
     private ArrayFunctions() {}
 
     static void defineAll(FunctionRegistry registry) {
@@ -38,8 +43,8 @@ final class ArrayFunctions {
         registry.define("<@(anyarray,anyarray):bool", (Row inner, Row outer) -> containsAll(outer, inner));
         registry.define(
                 "&&(anyarray,anyarray):bool",
-                (Row left, Row right) -> Arrays.stream(left.getValues())
-                        .anyMatch(element -> element != null && findIndex(right, element) >= 0));
+                (Row left, Row right) ->
+                        Arrays.stream(left.getValues()).anyMatch(createMembershipTest(right, left.getWidth())));
         registry.defineNullable(
                 "|| array_cat(anyarray,anyarray):anyarray",
                 arguments -> arguments.getNullable(0) == null
@@ -112,7 +117,18 @@ final class ArrayFunctions {
     }
 
     private static boolean containsAll(Row outer, Row inner) {
-        return Arrays.stream(inner.getValues()).allMatch(element -> element != null && findIndex(outer, element) >= 0);
+        return Arrays.stream(inner.getValues()).allMatch(createMembershipTest(outer, inner.getWidth()));
+    }
+
+    /** Returns a test for the elements of {@code array} that are not NULL, which will be called up to {@code searchCount} times. */
+    private static Predicate<@Nullable Object> createMembershipTest(Row array, int searchCount) {
+        if (searchCount <= MAX_LINEAR_SEARCH_COUNT) {
+            return element -> element != null && findIndex(array, element) >= 0;
+        }
+        WorkMeter.chargeOperation((long) STEPS_PER_SORTED_ELEMENT * (array.getWidth() + searchCount));
+        @Nullable Object[] sorted = array.getValues().clone();
+        Arrays.sort(sorted, Values::compare);
+        return element -> element != null && Arrays.binarySearch(sorted, element, Values::compare) >= 0;
     }
 
     private static String joinElements(Arguments arguments, @Nullable String nullText) {

@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.value.Json;
 import dev.tidemark.sql.value.ValueErrors;
+import dev.tidemark.sql.value.WorkMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Navigation, containment and modification of parsed JSON values. */
 final class JsonOperations {
+    private static final int STEPS_PER_COMPARISON = 2;
+
     private JsonOperations() {}
 
     /** Returns the member or element at {@code key}. A negative index counts from the end. */
@@ -52,21 +55,23 @@ final class JsonOperations {
     static boolean containsValue(Json outer, Json inner) {
         return containsStructure(
                 outer,
-                outer instanceof Json.Array && inner instanceof Json.Scalar ? new Json.Array(List.of(inner)) : inner);
+                outer instanceof Json.Array && inner instanceof Json.Scalar ? new Json.Array(List.of(inner)) : inner,
+                new WorkMeter());
     }
 
-    private static boolean containsStructure(@Nullable Json outer, Json inner) {
+    private static boolean containsStructure(@Nullable Json outer, Json inner, WorkMeter meter) {
+        meter.addSteps(STEPS_PER_COMPARISON);
         return switch (inner) {
             case Json.Mapping expected ->
                 outer instanceof Json.Mapping actual
                         && expected.members().entrySet().stream()
-                                .allMatch(member ->
-                                        containsStructure(actual.members().get(member.getKey()), member.getValue()));
+                                .allMatch(member -> containsStructure(
+                                        actual.members().get(member.getKey()), member.getValue(), meter));
             case Json.Array expected ->
                 outer instanceof Json.Array actual
                         && expected.elements().stream()
                                 .allMatch(element -> actual.elements().stream()
-                                        .anyMatch(candidate -> containsStructure(candidate, element)));
+                                        .anyMatch(candidate -> containsStructure(candidate, element, meter)));
             case Json.Scalar expected ->
                 outer instanceof Json.Scalar actual
                         && Json.getTypeName(actual).equals(Json.getTypeName(expected))

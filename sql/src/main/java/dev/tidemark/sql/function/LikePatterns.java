@@ -4,10 +4,13 @@ import com.google.common.base.CharMatcher;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.value.Texts;
+import dev.tidemark.sql.value.WorkMeter;
 
 /** LIKE and SIMILAR TO patterns. */
 final class LikePatterns {
     private static final char ESCAPE = '\\';
+
+    private static final int CHARACTERS_PER_STEP = 4;
 
     private LikePatterns() {}
 
@@ -17,6 +20,7 @@ final class LikePatterns {
         int patternIndex = 0;
         int retryTextIndex = 0;
         int retryPatternIndex = -1;
+        WorkMeter meter = new WorkMeter();
         while (textIndex < text.length()) {
             int symbol = patternIndex < pattern.length() ? pattern.charAt(patternIndex++) : -1;
             if (symbol == '%') {
@@ -32,6 +36,7 @@ final class LikePatterns {
             } else if (retryPatternIndex < 0) {
                 return false;
             } else {
+                meter.addSteps((textIndex - retryTextIndex) / CHARACTERS_PER_STEP);
                 retryTextIndex += Character.charCount(text.codePointAt(retryTextIndex));
                 textIndex = retryTextIndex;
                 patternIndex = retryPatternIndex;

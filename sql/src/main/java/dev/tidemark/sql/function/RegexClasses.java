@@ -2,11 +2,14 @@ package dev.tidemark.sql.function;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.tidemark.core.SqlException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -20,13 +23,21 @@ final class RegexClasses {
     private static final Pattern ESCAPE =
             Pattern.compile("(?s)\\\\(?:x\\p{XDigit}+|u\\p{XDigit}{4}|U\\p{XDigit}{8}|0[0-7]{0,2}|[1-3][0-7]{2}|c.|.)");
 
-    /** The members of each class in the locale C.UTF-8, for use between brackets. */
+    /** The classes that RE2 has no name for, in the locale C.UTF-8. Each has hundreds of ranges. */
+    private static final Map<String, IntPredicate> LISTED_CLASSES = Map.of(
+            "alpha", Character::isAlphabetic,
+            "alnum", symbol -> Character.isAlphabetic(symbol) || isDigit(symbol),
+            "word", RegexClasses::isWordCharacter,
+            "upper", Character::isUpperCase,
+            "lower", Character::isLowerCase,
+            "\\W", symbol -> !isWordCharacter(symbol),
+            "\\S", symbol -> (symbol < '\t' || symbol > '\r') && symbol != 0x85 && !Character.isSpaceChar(symbol));
+
+    private static final Map<String, String> COMPLETE_MEMBER_LISTS =
+            Map.copyOf(Maps.transformValues(LISTED_CLASSES, isMember -> listMembers(isMember, CodePointBlocks.ALL)));
+
+    /** The members of the other classes, for use between brackets. */
     private static final Map<String, String> CLASSES = Map.ofEntries(
-            Map.entry("alpha", listMembers(Character::isAlphabetic)),
-            Map.entry("alnum", listMembers(symbol -> Character.isAlphabetic(symbol) || isDigit(symbol))),
-            Map.entry("word", listMembers(RegexClasses::isWordCharacter)),
-            Map.entry("upper", listMembers(Character::isUpperCase)),
-            Map.entry("lower", listMembers(Character::isLowerCase)),
             Map.entry("space", "\\t-\\r\\x85\\pZ"),
             Map.entry("blank", "\\t "),
             Map.entry("cntrl", "\\p{Cc}"),
@@ -37,9 +48,6 @@ final class RegexClasses {
             Map.entry("xdigit", "0-9A-Fa-f"),
             Map.entry("ascii", "\\x00-\\x7f"));
 
-    private static final String NON_SPACE_MEMBERS =
-            listMembers(symbol -> (symbol < '\t' || symbol > '\r') && symbol != 0x85 && !Character.isSpaceChar(symbol));
-    private static final String NON_WORD_MEMBERS = listMembers(symbol -> !isWordCharacter(symbol));
     private static final Map<Character, String> CLASS_ESCAPES = Map.of('d', "digit", 's', "space", 'w', "word");
 
     private static final int[] CASED_SYMBOLS = IntStream.rangeClosed(0, Character.MAX_CODE_POINT)
@@ -48,8 +56,12 @@ final class RegexClasses {
 
     private final boolean ignoresCase;
     private final boolean isNewlineSensitive;
+    private final CodePointBlocks blocks;
+    private final Map<String, String> memberLists = new HashMap<>();
 
-    RegexClasses(boolean ignoresCase, boolean isNewlineSensitive) {
+    /** The translation is exact for the texts whose characters are in {@code blocks}. */
+    RegexClasses(boolean ignoresCase, boolean isNewlineSensitive, CodePointBlocks blocks) {
+        this.blocks = blocks;
         this.ignoresCase = ignoresCase;
         this.isNewlineSensitive = isNewlineSensitive;
     }
@@ -62,9 +74,19 @@ final class RegexClasses {
         return symbol >= '0' && symbol <= '9';
     }
 
-    private static String listMembers(IntPredicate isMember) {
+    private @Nullable String findMembers(String className) {
+        if (!(LISTED_CLASSES.get(className) instanceof IntPredicate isMember)) {
+            return CLASSES.get(className);
+        }
+        return blocks.equals(CodePointBlocks.ALL)
+                ? COMPLETE_MEMBER_LISTS.get(className)
+                : memberLists.computeIfAbsent(className, _ -> listMembers(isMember, blocks));
+    }
+
+    private static String listMembers(IntPredicate isClassMember, CodePointBlocks blocks) {
+        IntPredicate isMember = symbol -> blocks.containsSymbol(symbol) && isClassMember.test(symbol);
         StringBuilder ranges = new StringBuilder();
-        for (int symbol = 0; symbol <= Character.MAX_CODE_POINT; symbol++) {
+        for (int symbol = 0; symbol < blocks.getEndSymbol(); symbol++) {
             if (isMember.test(symbol)) {
                 ranges.append(formatCharacter(symbol)).append('-');
                 while (symbol < Character.MAX_CODE_POINT && isMember.test(symbol + 1)) {
@@ -110,7 +132,7 @@ final class RegexClasses {
     String translateEscape(String escape) {
         char letter = escape.charAt(1);
         if (CLASS_ESCAPES.get(Ascii.toLowerCase(letter)) instanceof String name) {
-            return (Ascii.isUpperCase(letter) ? "[^" : "[") + CLASSES.get(name) + "]";
+            return (Ascii.isUpperCase(letter) ? "[^" : "[") + findMembers(name) + "]";
         }
         if (escape.matches("\\\\[mM1-9]")) {
             throw SqlException.createUnsupported(escape + " in a regular expression");
@@ -186,13 +208,12 @@ final class RegexClasses {
 
     private @Nullable String findClass(String member) {
         return switch (member) {
-            case "\\d", "\\s", "\\w" -> CLASSES.get(CLASS_ESCAPES.get(member.charAt(1)));
+            case "\\d", "\\s", "\\w" -> findMembers(Objects.requireNonNull(CLASS_ESCAPES.get(member.charAt(1))));
             case "\\D" -> member;
-            case "\\S" -> NON_SPACE_MEMBERS;
-            case "\\W" -> NON_WORD_MEMBERS;
+            case "\\S", "\\W" -> findMembers(member);
             default ->
-                member.startsWith("[:")
-                        ? CLASSES.get(CharMatcher.anyOf("[:]")
+                member.startsWith("[:") && member.indexOf('\\') < 0
+                        ? findMembers(CharMatcher.anyOf("[:]")
                                 .trimFrom(ignoresCase ? member.replaceFirst("upper|lower", "alpha") : member))
                         : null;
         };

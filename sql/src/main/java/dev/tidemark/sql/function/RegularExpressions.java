@@ -10,6 +10,7 @@ import com.google.re2j.PatternSyntaxException;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.sql.value.ValueErrors;
+import dev.tidemark.sql.value.WorkMeter;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -22,7 +23,19 @@ final class RegularExpressions {
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PATTERN_COUNT).build();
     private static final Pattern EMBEDDED_FLAGS = Pattern.compile("(?:\\*\\*\\*:)?(?:\\(\\?([a-z]+)\\))?");
 
-    private record Key(String pattern, String flags) {}
+    /** Starts a class that is translated to a list of its ranges. */
+    private static final Pattern LISTED_CLASS = Pattern.compile("\\\\[wW]|\\[:");
+
+    /** A pattern with more such classes is compiled for the blocks of code points that its text has. */
+    private static final int MAX_COMPLETE_CLASS_COUNT = 12;
+
+    /** RE2/J copies the rest of the pattern for each member of a class, so parsing takes quadratic time. */
+    private static final int CHARACTER_PAIRS_PER_STEP = 4096;
+
+    /** A shorter translation is compiled wherever it is first needed, because the result is cached. */
+    private static final int MIN_CHARGED_LENGTH = 32 << 10;
+
+    private record Key(String pattern, String flags, CodePointBlocks blocks) {}
 
     /** {@code variant} matches the same texts with other priorities, and is null if these cannot change a group. */
     private record Compiled(
@@ -32,7 +45,7 @@ final class RegularExpressions {
 
     /** {@code flags} holds the letters of {@code regexp_replace}; the caller interprets {@code g}. */
     static Matcher createMatcher(String text, String pattern, String flags) {
-        Compiled compiled = getCompiled(pattern, flags);
+        Compiled compiled = getCompiled(text, pattern, flags);
         WorkBudget.chargeActive((long) compiled.pattern().programSize() * text.length());
         if (compiled.hasWordBoundary()
                 && text.codePoints().anyMatch(symbol -> symbol > Ascii.MAX && RegexClasses.isWordCharacter(symbol))) {
@@ -44,7 +57,7 @@ final class RegularExpressions {
 
     /** Refuses the current match of {@code matcher} if RE2's priorities and PostgreSQL's could divide it differently among its groups. */
     static void checkGroups(Matcher matcher, String pattern, String flags) {
-        Compiled compiled = getCompiled(pattern, flags);
+        Compiled compiled = getCompiled(matcher.group(), pattern, flags);
         if (compiled.hasSkippableRepeatedGroup()) {
             throw SqlException.createUnsupported(
                             "capturing an optional group inside a repetition of a regular expression")
@@ -78,17 +91,27 @@ final class RegularExpressions {
         return flags;
     }
 
-    private static Compiled getCompiled(String pattern, String flags) {
-        Key key = new Key(pattern, flags);
+    /** The result is exact for {@code text}, and need not be for others. */
+    private static Compiled getCompiled(String text, String pattern, String flags) {
+        Key key = new Key(pattern, flags, CodePointBlocks.ALL);
         Compiled compiled = CACHE.getIfPresent(key);
+        if (compiled == null && hasManyListedClasses(pattern)) {
+            key = new Key(pattern, flags, CodePointBlocks.collectBlocks(text));
+            compiled = CACHE.getIfPresent(key);
+        }
         if (compiled == null) {
-            compiled = compilePattern(pattern, flags);
+            compiled = compilePattern(pattern, flags, key.blocks());
             CACHE.put(key, compiled);
         }
         return compiled;
     }
 
-    private static Compiled compilePattern(String pattern, String flags) {
+    private static boolean hasManyListedClasses(String pattern) {
+        Matcher matcher = LISTED_CLASS.matcher(pattern);
+        return IntStream.rangeClosed(0, MAX_COMPLETE_CLASS_COUNT).allMatch(_ -> matcher.find());
+    }
+
+    private static Compiled compilePattern(String pattern, String flags, CodePointBlocks blocks) {
         if (pattern.startsWith("***=")) {
             throw SqlException.createUnsupported("the prefix ***= in a regular expression");
         }
@@ -100,10 +123,13 @@ final class RegularExpressions {
         int options = allOptions & ~Pattern.CASE_INSENSITIVE;
         RegexSyntax syntax = new RegexSyntax(
                 pattern.substring(prefix.end()),
-                new RegexClasses(options != allOptions, (options & Pattern.MULTILINE) != 0));
+                new RegexClasses(options != allOptions, (options & Pattern.MULTILINE) != 0, blocks));
         boolean isShortest = syntax.getPreference() == RegexSyntax.Preference.SHORTEST;
         String translation = syntax.print(isShortest, false);
         String variant = syntax.print(false, true);
+        if (translation.length() >= MIN_CHARGED_LENGTH) {
+            WorkMeter.chargeOperation((long) translation.length() * translation.length() / CHARACTER_PAIRS_PER_STEP);
+        }
         try {
             Pattern compiled = Pattern.compile(translation, isShortest ? options : options | Pattern.LONGEST_MATCH);
             return new Compiled(

@@ -146,7 +146,10 @@ public final class JsonText {
         String separator = "";
         switch (json) {
             case Json.Scalar(String string) -> appendString(text, string);
-            case Json.Scalar(BigDecimal number) -> text.append(number.toPlainString());
+            case Json.Scalar(BigDecimal number) -> {
+                Numerics.chargeConversion(number.precision());
+                text.append(number.toPlainString());
+            }
             case Json.Scalar scalar -> text.append(scalar.value());
             case Json.Array array -> {
                 text.append('[');

@@ -30,6 +30,8 @@ public final class Numerics {
             CharMatcher.anyOf("0123456789+-.eE").precomputed();
     private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=\\d)_(?=\\d)");
 
+    private static final int DIGIT_PAIRS_PER_STEP = 512;
+
     private Numerics() {}
 
     public static BigDecimal parseText(String text) {
@@ -49,6 +51,7 @@ public final class Numerics {
                 throw ValueErrors.createInvalidSyntax(TypeKind.NUMERIC, text);
             }
         }
+        chargeConversion(stripped.length());
         try {
             BigDecimal value = new BigDecimal(stripped);
             if (value.scale() > MAX_SCALE) {
@@ -65,7 +68,15 @@ public final class Numerics {
         if (value.signum() != 0 && (long) value.precision() - value.scale() > MAX_INTEGER_DIGITS) {
             throw createOverflow();
         }
+        if (value.signum() != 0) {
+            chargeConversion(Math.max(0, -(long) value.scale()));
+        }
         return value.setScale(Math.clamp(value.scale(), 0, MAX_SCALE), RoundingMode.HALF_UP);
+    }
+
+    /** Announces a conversion between the decimal and the binary form of {@code digitCount} digits. */
+    static void chargeConversion(long digitCount) {
+        WorkMeter.chargeOperation(digitCount * digitCount / DIGIT_PAIRS_PER_STEP);
     }
 
     /** Rounds to {@code scale} digits after the decimal point, or before it if {@code scale} is negative. */
