@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.TooLargeException;
+import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
@@ -11,6 +12,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,17 @@ final class CommitSequence {
 
     /** Commits the steps. {@code started} already holds the leading ones, or a snapshot that the client has read at. */
     CommitReport run(@Nullable Workspace started) {
+        if (!state.awaitsDdl()) {
+            return runRounds(started);
+        }
+        TransactionId id = Objects.requireNonNull(steps.getLast().transactionId());
+        state.setWritesBeforeDdl(
+                new WritesBeforeDdl(services, state, Objects.requireNonNull(started), id, () -> runRounds(started)));
+        return new CommitReport(
+                List.of(), 0, List.of(), null, 0, state.getProgress().statistics());
+    }
+
+    private CommitReport runRounds(@Nullable Workspace started) {
         RoundResult result = runRound(started);
         while (true) {
             results.addAll(result.results());

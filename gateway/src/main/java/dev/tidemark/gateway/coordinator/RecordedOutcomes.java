@@ -41,7 +41,7 @@ final class RecordedOutcomes {
     /** Session ids need no read: they are new, and {@link #resolveAttempt} accounts for every unanswered attempt. */
     private final List<TransactionId> requestIds = new ArrayList<>(1);
 
-    /** Present if the round is a DDL statement. Its writes depend on the catalog, so they do not identify it. */
+    /** Present if the round ends with a DDL statement. Its writes depend on the catalog, so they do not identify it. */
     private final @Nullable Long definitionDigest;
 
     private boolean hasStartedRead;
@@ -174,7 +174,7 @@ final class RecordedOutcomes {
     }
 
     private OutcomeSignature createSignature(int startIndex, Boundary boundary) {
-        if (definitionDigest != null) {
+        if (definitionDigest != null && boundary == boundaries.getLast()) {
             return OutcomeReplay.createDefinitionSignature(definitionDigest);
         }
         long[] digests = streamRecordedIndexes(startIndex, boundary)
@@ -230,7 +230,7 @@ final class RecordedOutcomes {
         if (isOwnStage) {
             workspace.markStageCommitted();
         }
-        if (definitionDigest != null) {
+        if (definitionDigest != null && boundary == boundaries.getLast()) {
             return List.of(new StatementResult(replay.replayDefinition(definitionDigest), UpdateCursor.of(List.of())));
         }
         replay.skipUndoneWrites();

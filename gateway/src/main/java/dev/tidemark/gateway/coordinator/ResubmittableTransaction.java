@@ -205,6 +205,15 @@ final class ResubmittableTransaction implements Transaction {
                 rest.statistics());
     }
 
+    @Override
+    public @Nullable WritesBeforeDdl prepareCommitBeforeDdl(TransactionId id, Cancellation cancellation) {
+        if (replay == null) {
+            state.awaitDdl();
+            commit(List.of(), id, cancellation);
+        }
+        return state.getWritesBeforeDdl();
+    }
+
     /** Commits the later transactions of a split pipeline, each of which is replayed if it has an outcome of its own. */
     private CommitReport commitRest(List<Step> steps, TransactionId lastId, Cancellation cancellation) {
         try (Transaction rest = new ClusterTransaction(services, state.getOptions())) {
@@ -237,6 +246,9 @@ final class ResubmittableTransaction implements Transaction {
 
     @Override
     public void close() {
+        if (state.getWritesBeforeDdl() instanceof WritesBeforeDdl waiting) {
+            waiting.close();
+        }
         delegate.close();
     }
 }

@@ -39,6 +39,16 @@ public interface Transaction extends AutoCloseable {
      */
     CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation);
 
+    /**
+     * Ends the buffered blind writes as the transaction {@code id}, whose commit the caller completes with the result. The only
+     * further call on this object is {@link #close}.
+     *
+     * @return null, with nothing changed, if the writes can only commit by themselves, as when they are a resubmission
+     */
+    default @Nullable WritesBeforeDdl prepareCommitBeforeDdl(TransactionId id, Cancellation cancellation) {
+        return null;
+    }
+
     /** Reads in one round what {@code statements} will certainly read, before the caller runs each of them in order. */
     void prefetchKeys(List<Statement> statements, Cancellation cancellation);
 

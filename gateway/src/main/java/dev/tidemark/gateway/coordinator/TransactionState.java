@@ -17,6 +17,8 @@ final class TransactionState {
 
     private Cancellation cancellation = new Cancellation();
     private Catalog catalog;
+    private boolean awaitsDdl;
+    private @Nullable WritesBeforeDdl writesBeforeDdl;
     private final AtomicInteger attemptCount = new AtomicInteger();
     private final AtomicInteger reservationCount = new AtomicInteger();
     private final AtomicLong foldedUpdateCount = new AtomicLong();
@@ -65,6 +67,24 @@ final class TransactionState {
     /** Sets the catalog whose table definitions reads use. */
     void setCatalog(Catalog current) {
         catalog = current;
+    }
+
+    /** Makes the commit stop before its first round, and leave the rest to {@link #getWritesBeforeDdl}. */
+    void awaitDdl() {
+        awaitsDdl = true;
+    }
+
+    boolean awaitsDdl() {
+        return awaitsDdl;
+    }
+
+    void setWritesBeforeDdl(WritesBeforeDdl writes) {
+        writesBeforeDdl = writes;
+    }
+
+    @Nullable
+    WritesBeforeDdl getWritesBeforeDdl() {
+        return writesBeforeDdl;
     }
 
     void setPhase(Progress.Phase current) {

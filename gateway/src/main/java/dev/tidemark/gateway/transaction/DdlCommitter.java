@@ -4,27 +4,55 @@ import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.gateway.coordinator.CommitReport;
+import dev.tidemark.gateway.coordinator.FinalDdlStep;
 import dev.tidemark.gateway.coordinator.OutcomeReplay;
 import dev.tidemark.gateway.coordinator.OutcomeStore;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
+import dev.tidemark.gateway.coordinator.WritesBeforeDdl;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Commits the catalog changes of one DDL statement. */
+/** Commits the catalog changes of one DDL statement. The blind writes before it commit with the last change, or not at all. */
 public final class DdlCommitter {
     private final SessionResources resources;
     private final StatementRunner runner;
     private final int statementNumber;
     private final TransactionId.@Nullable Request requestId;
 
+    /** Present until the blind writes before the statement have committed. */
+    private @Nullable EarlierWrites earlier;
+
+    private record EarlierWrites(OpenTransaction transaction, WritesBeforeDdl writes) {}
+
     DdlCommitter(SessionResources resources, StatementRunner runner, int statementNumber) {
         this.resources = resources;
         this.runner = runner;
         this.statementNumber = statementNumber;
-        requestId = resources.settings().peekRequestId();
+        if (runner.findBufferingTransaction() instanceof OpenTransaction buffering) {
+            WritesBeforeDdl writes = buffering.prepareCommitBeforeDdl(
+                    allocateId(resources.settings().peekRequestId()));
+            if (writes == null) {
+                runner.commitBufferedWritesBeforeDdl();
+            } else {
+                earlier = new EarlierWrites(buffering, writes);
+            }
+        }
+        requestId = resources.settings().peekRequestId(earlier == null ? 0 : 1);
+    }
+
+    /** Commits the blind writes before the statement by themselves, unless they have committed. */
+    void commitEarlierWrites() {
+        if (earlier instanceof EarlierWrites(OpenTransaction transaction, WritesBeforeDdl writes)) {
+            CommitReport report = transaction.finishCommit(
+                    () -> writes.commitSeparately(resources.activity().getCancellation()));
+            recordEarlierCommit(report);
+            closeResults(report, 0);
+        }
     }
 
     /** Returns whether the statement needs an outcome even if it changes nothing, because a resubmission might. */
@@ -40,6 +68,8 @@ public final class DdlCommitter {
             return null;
         }
         long rowCount = new OutcomeReplay(outcome, outcomes.getHorizon()).replayDefinition(digest);
+        // A concurrent submission has committed the earlier writes too.
+        commitEarlierWrites();
         recordCommit(outcome.timestamp());
         return rowCount;
     }
@@ -48,7 +78,7 @@ public final class DdlCommitter {
      * Commits {@code catalog} with {@code writes}, and throws the error of one that fails.
      *
      * @param completesStatement whether the change is the last one, which gets the request id and counts as the commit
-     * @return the row count of the writes, or null if another change took the catalog's version first
+     * @return the row count of the writes, or null if the step must be repeated, as when another change took the catalog's version first
      */
     public @Nullable Long commitCatalog(
             Catalog catalog,
@@ -56,22 +86,74 @@ public final class DdlCommitter {
             long digest,
             boolean completesStatement,
             Cancellation cancellation) {
+        if (completesStatement && earlier != null) {
+            if (writes.isEmpty() || !earlier.writes().hasUnreadableWrite()) {
+                return commitWithEarlierWrites(
+                        earlier, new FinalDdlStep(catalog, writes, allocateId(requestId), digest), cancellation);
+            }
+            // The statement could not read them, and refusing it would fail every script that loads a table and then
+            // constrains it.
+            commitEarlierWrites();
+            return null;
+        }
         resources.activity().setPhase(SessionActivity.Phase.COMMITTING, null);
-        TransactionId id = !completesStatement
-                ? runner.allocateInternalTransactionId()
-                : requestId != null ? requestId : runner.allocateSessionTransactionId();
+        TransactionId id = completesStatement ? allocateId(requestId) : runner.allocateInternalTransactionId();
         CommitReport report = resources.coordinator().changeCatalog(catalog, writes, id, digest, cancellation);
         if (report == null) {
             return null;
         }
+        long rowCount = closeResults(report, 0);
+        if (completesStatement) {
+            recordCommit(report.timestamps().getLast());
+        }
+        return rowCount;
+    }
+
+    private @Nullable Long commitWithEarlierWrites(
+            EarlierWrites waiting, FinalDdlStep step, Cancellation cancellation) {
+        CommitReport report = waiting.transaction()
+                .finishCommit(() -> Optional.ofNullable(waiting.writes().commitWith(step, cancellation)))
+                .orElse(null);
+        if (report == null) {
+            return null;
+        }
+        recordEarlierCommit(report);
+        long rowCount = closeResults(report, report.committedStatementCount());
+        if (report.timestamps().size() == 1) {
+            // A concurrent submission has committed only the earlier writes.
+            return null;
+        }
+        recordCommit(report.timestamps().getLast());
+        return rowCount;
+    }
+
+    private void recordEarlierCommit(CommitReport report) {
+        if (!report.timestamps().isEmpty()) {
+            earlier = null;
+            runner.recordCommitBeforeDdl(
+                    report.timestamps().getFirst(),
+                    report.results().stream()
+                            .map(StatementResult::unavailableError)
+                            .filter(Objects::nonNull)
+                            .findFirst()
+                            .orElse(null));
+        }
+    }
+
+    private TransactionId allocateId(TransactionId.@Nullable Request preferred) {
+        return preferred != null ? preferred : runner.allocateSessionTransactionId();
+    }
+
+    /** Throws the error of {@code report}, or returns the row count of its results from {@code startIndex} on. */
+    private static long closeResults(CommitReport report, int startIndex) {
         report.results().forEach(result -> result.rows().close());
         if (report.error() != null) {
             throw report.error().toException();
         }
-        if (completesStatement) {
-            recordCommit(report.timestamps().getLast());
-        }
-        return report.results().stream().mapToLong(StatementResult::rowCount).sum();
+        return report.results().stream()
+                .skip(startIndex)
+                .mapToLong(StatementResult::rowCount)
+                .sum();
     }
 
     private void recordCommit(long timestamp) {

@@ -17,6 +17,7 @@ import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.coordinator.Step;
 import dev.tidemark.gateway.coordinator.Transaction;
 import dev.tidemark.gateway.coordinator.TransactionOptions;
+import dev.tidemark.gateway.coordinator.WritesBeforeDdl;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionActivity.Phase;
@@ -163,19 +164,7 @@ final class OpenTransaction {
         CapacityPool pool =
                 selectWritePool(steps.isEmpty() ? null : steps.getLast().statement());
         long startNanos = System.nanoTime();
-        CommitReport report = runAdmitted(Phase.COMMITTING, pool, () -> {
-            try {
-                return transaction.commit(steps, lastId, getCancellation());
-            } catch (SqlException | ConnectionClosedException e) {
-                throw e;
-            } catch (RuntimeException e) {
-                // The request may already have been sent, so the error must not imply a rollback.
-                throw new SqlException(
-                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                        "the outcome of the commit is unknown after an "
-                                + GatewayMetrics.convertFailure(e).message());
-            }
-        });
+        CommitReport report = runCommit(pool, () -> transaction.commit(steps, lastId, getCancellation()));
         resources.metrics().recordCommitRound(steps.size(), System.nanoTime() - startNanos);
         List<StatementResult> results = new ArrayList<>(report.results().size());
         report.results().forEach(result -> results.add(retainResult(result)));
@@ -186,6 +175,34 @@ final class OpenTransaction {
                 report.error(),
                 report.errorTimestamp(),
                 report.statistics());
+    }
+
+    /** See {@link Transaction#prepareCommitBeforeDdl}. */
+    @Nullable
+    WritesBeforeDdl prepareCommitBeforeDdl(TransactionId id) {
+        throwIfFailed();
+        return transaction.prepareCommitBeforeDdl(id, getCancellation());
+    }
+
+    /** Runs {@code commit}, which completes what {@link #prepareCommitBeforeDdl} began. */
+    <T> T finishCommit(Supplier<T> commit) {
+        return runCommit(resources.admission().statements(), commit);
+    }
+
+    private <T> T runCommit(CapacityPool pool, Supplier<T> commit) {
+        return runAdmitted(Phase.COMMITTING, pool, () -> {
+            try {
+                return commit.get();
+            } catch (SqlException | ConnectionClosedException e) {
+                throw e;
+            } catch (RuntimeException e) {
+                // The request may already have been sent, so the error must not imply a rollback.
+                throw new SqlException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "the outcome of the commit is unknown after an "
+                                + GatewayMetrics.convertFailure(e).message());
+            }
+        });
     }
 
     void release() {

@@ -153,9 +153,24 @@ final class StatementRunner {
         }
     }
 
+    /** Returns the open transaction if it has buffered writes. */
+    @Nullable
+    OpenTransaction findBufferingTransaction() {
+        return getBufferedCount() > 0 ? transaction : null;
+    }
+
     /** Commits the buffered writes because DDL follows them, with the warning that a read-dependent write would send. */
     void commitBufferedWritesBeforeDdl() {
         commitPrefix(0, true, Ending.DDL);
+        resources.sendNotice(Severity.WARNING, BLIND_WRITES_COMMITTED);
+    }
+
+    /** Records that the buffered writes have committed at {@code timestamp}, through {@link DdlCommitter}. */
+    void recordCommitBeforeDdl(long timestamp, @Nullable SqlError unavailableError) {
+        closeTransaction();
+        recordCommit(history.getStatementCount() - 1, timestamp);
+        deferError(unavailableError);
+        sendCommitNotice(timestamp);
         resources.sendNotice(Severity.WARNING, BLIND_WRITES_COMMITTED);
     }
 

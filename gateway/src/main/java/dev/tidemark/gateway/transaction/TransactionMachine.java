@@ -265,15 +265,16 @@ public final class TransactionMachine {
                     .toException();
         }
         flushResults();
-        if (hasWrites()) {
-            runner.commitBufferedWritesBeforeDdl();
+        if (!hasWrites()) {
+            runner.closeTransaction();
+            history.endTransaction(history.getStatementCount() - 1);
         }
-        runner.closeTransaction();
         state = State.SPLIT;
         atomic = false;
-        history.endTransaction(history.getStatementCount() - 1);
-        ddl.accept(new DdlCommitter(resources, runner, history.getStatementCount()));
-
+        DdlCommitter committer = new DdlCommitter(resources, runner, history.getStatementCount());
+        ddl.accept(committer);
+        // A statement that changes nothing has no commit of its own.
+        committer.commitEarlierWrites();
         settings.commit();
         resetTransaction();
     }

@@ -24,6 +24,7 @@ class RandomPipelineTest extends ProtocolFixture {
     private enum Failure {
         QUERY_ERROR,
         WRITE_ERROR,
+        DDL_ERROR,
         CANCELLATION,
         DISCONNECTION
     }
@@ -86,6 +87,7 @@ class RandomPipelineTest extends ProtocolFixture {
         switch (failure) {
             case QUERY_ERROR -> statements.add(position, "SELECT 1 / 0");
             case WRITE_ERROR -> statements.add(position, "INSERT INTO effects VALUES (#, 1 / 0)");
+            case DDL_ERROR -> statements.add(position, "ALTER TABLE t ADD CHECK (id < 0)");
             case CANCELLATION, DISCONNECTION -> {}
         }
         String transcript;

@@ -1,0 +1,115 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.CommitRequest.Boundary;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction of blind writes that is ready to commit, and waits for the DDL statement after it. For one thread. */
+public final class WritesBeforeDdl {
+    private final Services services;
+    private final TransactionState state;
+    private final Workspace workspace;
+    private final TransactionId id;
+    private final int statementCount;
+    private final Supplier<CommitReport> separateCommit;
+    private boolean ownsWorkspace = true;
+
+    /** Takes ownership of {@code workspace}, which {@code separateCommit} commits by itself. */
+    WritesBeforeDdl(
+            Services services,
+            TransactionState state,
+            Workspace workspace,
+            TransactionId id,
+            Supplier<CommitReport> separateCommit) {
+        this.services = services;
+        this.state = state;
+        this.workspace = workspace;
+        this.id = id;
+        this.separateCommit = separateCommit;
+        statementCount = workspace.getLive().getStatements().size();
+    }
+
+    /** Returns whether a write was too large to keep its rows, so that the DDL statement cannot read them. */
+    public boolean hasUnreadableWrite() {
+        LiveTransaction live = workspace.getLive();
+        return live.isStaged()
+                && live.getStatements().stream()
+                        .anyMatch(statement -> !statement.isDiscarded()
+                                && statement.getRowCount() > 0
+                                && statement.getEffect().changes().isEmpty());
+    }
+
+    /**
+     * Commits the writes and, at the next timestamp, {@code step}; or neither.
+     *
+     * @return a report whose {@code committedStatementCount} leading results are not those of the step; or null, with the
+     *     writes still waiting, if the version of the step's catalog is no longer the next one
+     * @throws SqlException as {@link Transaction#commit} does
+     */
+    public @Nullable CommitReport commitWith(FinalDdlStep step, Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        ClusterSnapshot latest = services.snapshots().refreshSnapshot(cancellation);
+        if (latest.catalog().version() + 1 != step.catalog().version()) {
+            return null;
+        }
+        try {
+            workspace.moveTo(latest);
+        } catch (Workspace.PlanChangedException e) {
+            throw e.toError().toException();
+        }
+        step.writes().forEach(workspace::add);
+        List<Boundary> boundaries = List.of(
+                new Boundary(statementCount, id, false),
+                new Boundary(statementCount + step.writes().size(), step.id(), true));
+        CommitRound.CatalogChange change = new CommitRound.CatalogChange(step.catalog(), step.digest());
+        RoundResult result;
+        try {
+            result = new CommitRound(services, state, workspace, boundaries, change).run();
+        } catch (Workspace.PlanChangedException e) {
+            removeStep(e);
+            return null;
+        } finally {
+            state.setPhase(Progress.Phase.IDLE);
+        }
+        if (result.error() == null) {
+            services.snapshots().tryRefresh();
+        }
+        return new CommitReport(
+                result.results(),
+                statementCount,
+                result.timestamps(),
+                result.error(),
+                result.errorTimestamp(),
+                state.getProgress().statistics());
+    }
+
+    private void removeStep(Workspace.PlanChangedException cause) {
+        try {
+            workspace.truncateStatements(statementCount);
+        } catch (SqlException e) {
+            throw e.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+                    ? cause.toError().toException()
+                    : e;
+        }
+    }
+
+    /** Commits the writes by themselves. */
+    public CommitReport commitSeparately(Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        // That commit closes the workspace.
+        ownsWorkspace = false;
+        return separateCommit.get();
+    }
+
+    void close() {
+        if (ownsWorkspace) {
+            workspace.close();
+        }
+    }
+}
