@@ -5,7 +5,6 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,13 +88,14 @@ public final class WritesBeforeDdl {
                 state.getProgress().statistics());
     }
 
+    /** The second part of a stage cannot be emptied again. */
     private void removeStep(Workspace.PlanChangedException cause) {
-        try {
+        LiveTransaction live = workspace.getLive();
+        if (live.getStatements().size() > statementCount) {
+            if (live.isStaged()) {
+                throw cause.toError().toException();
+            }
             workspace.truncateStatements(statementCount);
-        } catch (SqlException e) {
-            throw e.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED
-                    ? cause.toError().toException()
-                    : e;
         }
     }
 
