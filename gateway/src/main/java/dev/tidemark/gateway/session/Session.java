@@ -188,7 +188,8 @@ final class Session implements AutoCloseable {
     private void sendError(SqlError failure, boolean endsPipeline) {
         SqlError error = UniqueViolations.addTableName(
                 machine.handleError(failure), services.coordinator().getCatalog());
-        if (activity.isTerminatedWith(error.state())) {
+        // A pool would keep a fenced session, and fail the writes of all its clients.
+        if (activity.isTerminatedWith(error.state()) || machine.isSessionFenced()) {
             throw new ConnectionClosedException(error);
         }
         store.closeUnsuspendedPortals();

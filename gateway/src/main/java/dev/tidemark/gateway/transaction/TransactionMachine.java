@@ -59,6 +59,7 @@ public final class TransactionMachine {
     private boolean atomic;
 
     private boolean hasReadInBlock;
+    private boolean sessionFenced;
 
     private enum State {
         SPLIT('I'),
@@ -92,6 +93,11 @@ public final class TransactionMachine {
 
     public boolean isFailed() {
         return state == State.FAILED;
+    }
+
+    /** Returns whether a commit has failed because a look-up has fenced the session. */
+    public boolean isSessionFenced() {
+        return sessionFenced;
     }
 
     public TransactionPosition getPosition() {
@@ -390,7 +396,10 @@ public final class TransactionMachine {
             runner.failTransaction(deferred);
         }
         deferredError.finish();
-        if (firstError.state() == SqlState.REQUEST_FENCED && (history.hasCommit() || settings.hasCommittedRequest())) {
+        sessionFenced |= firstError.state() == SqlState.REQUEST_FENCED && settings.peekRequestId() == null;
+        if (firstError.state() == SqlState.REQUEST_FENCED
+                && !sessionFenced
+                && (history.hasCommit() || settings.hasCommittedRequest())) {
             // The code of a fence would tell a driver that nothing was written under the id.
             firstError = OutcomeErrors.createRestFenced(firstError);
         }

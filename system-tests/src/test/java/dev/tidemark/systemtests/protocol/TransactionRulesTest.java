@@ -313,7 +313,7 @@ class TransactionRulesTest extends ProtocolFixture {
         assertThat(client.queryRow(query)).isEqualTo("2," + client.getCommitTimestamp());
         client.runQuery(INCREMENT);
         assertThat(observer.queryRow(query)).isEqualTo("3," + client.getCommitTimestamp());
-        assertThat(client.runQuery(INCREMENT)).isEqualTo("E(55000) Z(I)");
+        assertThat(client.runQuery(INCREMENT)).isEqualTo("E(55000) EOF");
     }
 
     @Test
