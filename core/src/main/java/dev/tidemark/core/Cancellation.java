@@ -6,7 +6,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The cancellation state of one statement. Any thread may cancel; the threads that run the statement poll or wait. */
+/** The cancellation state of one statement at a time. Any thread may cancel; the threads that run the statement poll or wait. */
 public final class Cancellation {
     /** Operators poll once per row, so this is the cost of passing a row through an operator. */
     private static final int STEPS_PER_POLL = 4;
@@ -27,6 +27,11 @@ public final class Cancellation {
     public void cancel(SqlError error) {
         reason = error;
         waiters.forEach(waiter -> waiter.completeExceptionally(SqlException.createAbort(error)));
+    }
+
+    /** Ends the cancellation, for the next statement of a session. Cursors and dataflows of earlier ones can then continue. */
+    public void reset() {
+        reason = null;
     }
 
     public boolean isCancelled() {

@@ -5,6 +5,8 @@ import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -25,7 +27,7 @@ final class ChangeResolver {
      * Returns the net changes of {@code updates}.
      *
      * @param hasCorrections whether catching up has retracted some of the updates
-     * @throws SqlException 23505 if two inserted rows have the same key
+     * @throws SqlException 23505 if two inserted rows have the same key, and 40001 if two retracted ones have the same key of a constraint
      */
     static List<TableChanges> resolveChanges(List<TableUpdate> updates, boolean hasCorrections, Catalog catalog) {
         if (!hasCorrections && isSingleReplacement(updates)) {
@@ -97,6 +99,12 @@ final class ChangeResolver {
             Row oldRow = known == null ? null : known.oldRow();
             Row newRow = known == null ? null : known.newRow();
             if (update.diff() < 0) {
+                if (table.kind() == TableKind.UNIQUE_KEYS && (update.diff() < -1 || oldRow != null)) {
+                    throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access: the rows of the transaction's snapshot violate the later constraint \""
+                                    + table.primaryKeyName() + "\"");
+                }
                 Verify.verify(
                         update.diff() == -1 && oldRow == null, "a row of table %s is retracted twice", table.id());
                 oldRow = update.row();

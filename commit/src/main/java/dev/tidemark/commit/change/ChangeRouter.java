@@ -11,6 +11,9 @@ import java.util.function.Consumer;
 /**
  * Decides where the change sets of a transaction live. They start in memory and travel in the commit request. Once they
  * outgrow it, all of them go to a stage, and a copy stays in memory only while a later statement may read it.
+ *
+ * <p>The stage holds exactly the updates of the statements that are neither discarded nor removed, also after an exception: every
+ * method passes all of its updates to the stage before it waits for anything.
  */
 final class ChangeRouter implements LiveStatement.ChangeListener {
     /** An update, its key, and its entries in the change set, the overlay and the working set. */
@@ -25,7 +28,11 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     /** Counts the updates that the statements keep in memory. */
     private final MemoryContext memory;
 
+    /** The part of {@link #memory} that belongs to removed statements, whose retractions are not sent yet. */
+    private long retractedBytes;
+
     private SizeBudget requestBudget;
+    private boolean prefetching;
     private boolean staged;
     private boolean complete;
     /** The read-dependent write that follows blind ones in a split pipeline. TRUNCATE has several statements. */
@@ -52,6 +59,21 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         secondTransaction = List.copyOf(statements.subList(startIndex, statements.size()));
     }
 
+    /** Returns whether a statement that is hydrated now can still keep its updates in memory. */
+    boolean retainsUpdates() {
+        return !retentionBudget.isExceeded();
+    }
+
+    /** Runs {@code hydration} for a statement that may yet be skipped, which therefore keeps its updates past the limit on those. */
+    void runPrefetch(Runnable hydration) {
+        prefetching = true;
+        try {
+            hydration.run();
+        } finally {
+            prefetching = false;
+        }
+    }
+
     /** Counts again after statements were reset or removed. */
     void recountUpdates() {
         requestBudget = host.getLimits().createBudget();
@@ -70,10 +92,22 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
             staged = true;
             removeDiscarded(statements)
                     .forEach(statement -> forEachUpdate(List.of(statement), update -> stageUpdate(statement, update)));
+            sendUpdates();
         }
     }
 
-    /** Cancels the staged updates of those of {@code candidates} that are not discarded yet. */
+    /** Cancels the staged updates of {@code removed}, which leave the transaction, and stops counting them. */
+    void removeStatements(List<LiveStatement> removed) {
+        retractStatements(removed);
+        if (staged) {
+            forEachUpdate(removed, update -> {
+                retentionBudget.add(-1, -update.row().getEncoded().length);
+                retractedBytes += estimateBytes(update);
+            });
+        }
+    }
+
+    /** Cancels the staged updates of those of {@code candidates} that are not discarded yet. It does not wait. */
     void retractStatements(List<LiveStatement> candidates) {
         if (!staged) {
             return;
@@ -94,12 +128,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
 
     @Override
     public void addUpdate(LiveStatement statement, TableUpdate update) {
-        if (update.row().getEncoded().length > Limits.MAX_ROW_BYTES) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "row is too big: size " + update.row().getEncoded().length + ", maximum size "
-                            + Limits.MAX_ROW_BYTES);
-        }
+        int rowBytes = update.row().getEncoded().length;
         if (!statement.isOnlyStaged()) {
             memory.addBytes(estimateBytes(update));
         }
@@ -112,16 +141,28 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
             return;
         }
         stageUpdate(statement, update);
-        if (!statement.isOnlyStaged()) {
-            retentionBudget.add(update.row());
-            if (retentionBudget.isExceeded()
-                    || memory.getUsedBytes() > host.getDataflowLimits().maxStatementBytes()
-                    || (complete && statement == statements.getLast())) {
-                forEachUpdate(List.of(statement), released -> memory.addBytes(-estimateBytes(released)));
-                statement.releaseUpdates();
-            }
-            memory.awaitCapacity();
+        if (statement.isOnlyStaged()) {
+            sendUpdates();
+            return;
         }
+        // The corrections of a catch-up are the result of concurrent writes, so only the memory limits them.
+        if (!statement.isCatchingUp()) {
+            retentionBudget.add(1, rowBytes);
+        }
+        sendUpdates();
+        if ((retentionBudget.isExceeded() && !prefetching && !statement.isCatchingUp())
+                || memory.getUsedBytes() > host.getDataflowLimits().maxStatementBytes()
+                || (complete && statement == statements.getLast())) {
+            forEachUpdate(List.of(statement), released -> memory.addBytes(-estimateBytes(released)));
+            statement.releaseUpdates();
+        }
+        memory.awaitCapacity();
+    }
+
+    private void sendUpdates() {
+        host.sendStagedUpdates();
+        memory.addBytes(-retractedBytes);
+        retractedBytes = 0;
     }
 
     @Override

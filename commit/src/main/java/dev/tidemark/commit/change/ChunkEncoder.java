@@ -3,13 +3,11 @@ package dev.tidemark.commit.change;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.KeyBounds;
-import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,21 +83,14 @@ public final class ChunkEncoder {
     }
 
     private boolean tryEncodeRow(Row row) {
-        Row output;
         try {
-            output = (Row) evaluator.evaluate(row, StatementContext.EMPTY);
+            if (evaluator.evaluate(row, StatementContext.EMPTY) instanceof Row output) {
+                effect.addOutput(output, 1);
+            }
+            return true;
         } catch (SqlException _) {
             return false;
         }
-        if (output == null) {
-            return true;
-        }
-        if (output.get(StatementPlan.Write.NEW_ROW) instanceof Row newRow
-                && newRow.getEncoded().length > Limits.MAX_ROW_BYTES) {
-            return false;
-        }
-        effect.addOutput(output, 1);
-        return true;
     }
 
     private void addReturningRow(Row row) {

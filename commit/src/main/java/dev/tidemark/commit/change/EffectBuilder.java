@@ -1,7 +1,11 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.plan.StatementPlan;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +38,15 @@ public final class EffectBuilder {
         };
     }
 
-    /** Adds a row of {@link StatementPlan#source}, or with a negative {@code diff} retracts one. */
+    /**
+     * Adds a row of {@link StatementPlan#source}, or with a negative {@code diff} retracts one.
+     *
+     * @throws SqlException 54000, before it has any effect, if {@code output} writes a row that is too big
+     */
     public void addOutput(Row output, long diff) {
+        if (targetTable != null && diff > 0) {
+            checkRowSize(output);
+        }
         rowCount += diff;
         Row resultRow = targetTable == null ? output : WriteExpansion.findReturningRow(output);
         if (resultRow != null) {
@@ -44,6 +55,20 @@ public final class EffectBuilder {
         if (targetTable != null) {
             WriteExpansion.expandRow(targetTable, output, diff, updates);
         }
+    }
+
+    /** ADD COLUMN can take a stored row past the limit. A write may keep such a row, but not enlarge it. */
+    private static void checkRowSize(Row output) {
+        int rowBytes = getRowBytes(output, StatementPlan.Write.NEW_ROW);
+        if (rowBytes > Limits.MAX_ROW_BYTES && rowBytes > getRowBytes(output, StatementPlan.Write.OLD_ROW)) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "row is too big: size " + rowBytes + ", maximum size " + Limits.MAX_ROW_BYTES);
+        }
+    }
+
+    private static int getRowBytes(Row output, int index) {
+        return output.get(index) instanceof Row row ? row.getEncoded().length : 0;
     }
 
     /** Adds the row count and the result rows of {@code changes}, whose updates are already staged. */

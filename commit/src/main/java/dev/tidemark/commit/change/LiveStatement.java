@@ -330,6 +330,11 @@ public final class LiveStatement implements AutoCloseable {
         return expected != null && errors.getCount(expected) > 0 ? expected : errors.findFirst();
     }
 
+    /** Returns whether further updates correct those of the first result. */
+    boolean isCatchingUp() {
+        return evaluation instanceof Evaluation.Live live && live.isCatchingUp();
+    }
+
     /** Returns whether the updates are in the stage and not in memory. */
     boolean isOnlyStaged() {
         return changeSet instanceof ChangeSet.Staged;
@@ -355,7 +360,7 @@ public final class LiveStatement implements AutoCloseable {
 
     private void addTableUpdate(TableUpdate update) {
         if (changeSet instanceof ChangeSet.InMemory inMemory) {
-            inMemory.addUpdate(update, evaluation instanceof Evaluation.Live live && live.isCatchingUp());
+            inMemory.addUpdate(update, isCatchingUp());
         }
         listener.addUpdate(this, update);
     }

@@ -102,12 +102,24 @@ public final class LiveTransaction implements AutoCloseable {
                 }
                 continue;
             }
-            hydrateIfNecessary(statement);
+            if (complete) {
+                hydrateIfNecessary(statement);
+            } else if (isSmallBlindWrite(statement) && router.retainsUpdates()) {
+                router.runPrefetch(() -> hydrateIfNecessary(statement));
+            } else {
+                // The statement may be skipped, and its updates could not be retracted if they were only in the stage.
+                break;
+            }
             if (!mayDeferProbe(statement) && statement.resolveChanges(catalog) == null) {
                 statement.getChanges().forEach(changes -> keys.collectKeys(changes, keysByTable));
             }
         }
         source.prefetchReads(reads, keysByTable);
+    }
+
+    private static boolean isSmallBlindWrite(LiveStatement statement) {
+        ExecutablePlan plan = statement.getPlan();
+        return plan == null || plan.isPointAccess();
     }
 
     /**
@@ -170,7 +182,7 @@ public final class LiveTransaction implements AutoCloseable {
     public UpdateCursor streamQuery(
             ExecutablePlan plan, StatementContext context, BiFunction<DataSource, StreamedQuery, UpdateCursor> opener) {
         StreamedQuery query = streamedQueries.add(succeededCount, plan, context);
-        DataSource committed = new ValidatedSource(host.getSource(), catalog, query.getReads());
+        DataSource committed = new ValidatedSource(host.getSource(catalog), catalog, query.getReads());
         UpdateCursor rows = opener.apply(overlay.isEmpty() ? committed : createSource(committed, overlay), query);
         return Cursors.withCloseAction(rows, overlay.registerCursor());
     }
@@ -193,26 +205,34 @@ public final class LiveTransaction implements AutoCloseable {
         applyStatement(failed);
     }
 
-    /** Adds a ROLLBACK TO SAVEPOINT that undoes the statements from {@code startIndex} on. All must have been evaluated. */
+    /** Adds a ROLLBACK TO SAVEPOINT that undoes the statements from {@code startIndex} on. All must have been hydrated. It does not wait. */
     public void undoStatements(int startIndex) {
         List<LiveStatement> undone = statements.subList(startIndex, statements.size());
         router.retractStatements(undone);
+        // A new pass probes keys, so it is left to the next evaluation.
+        boolean needsNewPass = hasDeferredProbes || succeededCount < statements.size();
         overlay = overlay.toWritable();
         for (LiveStatement statement : undone.reversed()) {
             if (!statement.isDiscarded()) {
-                overlay.revertChanges(statement.getChanges());
+                if (!needsNewPass) {
+                    overlay.revertChanges(statement.getChanges());
+                }
                 statement.markDiscarded(statements.size(), null);
             }
         }
-        probeKeysBefore(statements.size());
+        lastReaderIndex = statements.size();
         statements.add(LiveStatement.createRollback(statements.size()));
-        evaluateStatements();
+        if (needsNewPass) {
+            restartPass();
+        } else {
+            evaluateUpTo(statements.size());
+        }
     }
 
     /** Moves to {@code newTimestamp}, and returns the number of updates that the working set took. */
     public long advanceTimestamp(long newTimestamp) {
         streamedQueries.beginCatchUp(statements, timestamp);
-        long updateCount = source.advanceTimestamp(newTimestamp);
+        long updateCount = source.advanceTimestamp(newTimestamp, isSmall());
         long previousTimestamp = timestamp;
         timestamp = newTimestamp;
         if (!isSmall()) {
@@ -232,23 +252,40 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Checks the keys of a staged transaction against each other and against the tables at the current timestamp. */
     public void checkStagedKeys() {
-        if (error != null || !router.isStaged()) {
+        // A duplicate whose probe was deferred precedes the error of a later statement.
+        if (!router.isStaged() || (error != null && !hasDeferredProbes)) {
             return;
         }
         SqlError duplicate = host.validateStage(timestamp);
         if (duplicate == null) {
             return;
         }
-        // The stage does not tell which statement inserted the key. It was absent for those with a received result.
+        // The stage does not tell which statement inserted the key.
+        probeAllKeys();
+        if (error != null) {
+            return;
+        }
+        // It is one whose keys cannot be probed. The key was absent for those with a received result.
         int index = succeededCount - 1;
-        while (index > 0
-                && (!statements.get(index).insertsKeys()
-                        || statements.get(index).getReceived() != null)) {
+        while (index > 0 && !mayHaveDuplicate(statements.get(index))) {
             index--;
         }
         succeededCount = Math.max(index, 0);
-        LiveStatement suspect = statements.get(succeededCount);
-        error = suspect.insertsKeys() && suspect.getReceived() == null ? duplicate : ReceivedResult.CONFLICT;
+        error = mayHaveDuplicate(statements.get(succeededCount)) ? duplicate : ReceivedResult.CONFLICT;
+    }
+
+    private boolean mayHaveDuplicate(LiveStatement statement) {
+        return statement.insertsKeys()
+                && statement.getReceived() == null
+                && !overlay.isReadable(
+                        Objects.requireNonNull(statement.getTargetTable()).id());
+    }
+
+    /** Repeats the pass without deferring a probe. It finds every duplicate key except in changes that are only in the stage. */
+    private void probeAllKeys() {
+        lastReaderIndex = statements.size();
+        restartPass();
+        evaluateUpTo(statements.size());
     }
 
     /** Returns whether the evaluation of the staged {@code write}, which is the last that has succeeded, checked its keys. */
@@ -270,9 +307,7 @@ public final class LiveTransaction implements AutoCloseable {
         SqlError duplicate = host.validateStage(timestamp);
         if (duplicate != null) {
             // Probing gives the error that later evaluations will give, unless the changes are only in the stage.
-            lastReaderIndex = statements.size();
-            restartPass();
-            evaluateStatements();
+            probeAllKeys();
         }
         if (duplicate != null && error == null) {
             restartPass();
@@ -297,7 +332,7 @@ public final class LiveTransaction implements AutoCloseable {
     public void truncateStatements(int statementCount) {
 
         List<LiveStatement> removed = statements.subList(statementCount, statements.size());
-        router.retractStatements(removed);
+        router.removeStatements(removed);
         boolean hadChanges =
                 removed.stream().anyMatch(statement -> statement.getRowCount() > 0 && !statement.isQuery());
         removed.forEach(LiveStatement::close);
@@ -312,9 +347,20 @@ public final class LiveTransaction implements AutoCloseable {
         }
     }
 
-    /** Replaces the catalog by a later one in which every statement has an equivalent plan. */
+    /**
+     * Replaces the catalog by a later one in which every statement has an equivalent plan. None of them can have read a table that
+     * is dropped or has other columns there, so it forgets such reads, which removed statements have left.
+     */
     public void setCatalog(Catalog newCatalog) {
+        source.removeReads(tableId -> !hasSameColumns(tableId, newCatalog));
         catalog = newCatalog;
+    }
+
+    /** Returns whether {@code newCatalog} still has the table {@code tableId}, with rows of the same types. */
+    public boolean hasSameColumns(int tableId, Catalog newCatalog) {
+        TableDefinition table = newCatalog.tables().get(tableId);
+        return table != null
+                && table.getColumnTypes().equals(catalog.getTable(tableId).getColumnTypes());
     }
 
     public Catalog getCatalog() {

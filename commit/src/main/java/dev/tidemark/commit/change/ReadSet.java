@@ -4,6 +4,7 @@ import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -17,27 +18,62 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The reads that a transaction depends on, without their rows. Equality reads that differ only in their keys are merged,
- * and past a limit they widen to the range of those keys, so the size is bounded. Any thread may use it, because a parallel join reads on several.
+ * and past a limit they widen to the range of those keys, so their size is bounded. Any thread may use it, because a parallel join reads on several.
  */
 public final class ReadSet {
     private static final int MAX_KEY_COUNT = 16_384;
     private static final int MAX_KEY_BYTES = 1 << 20;
+    private static final int SPEC_OVERHEAD_BYTES = 256;
+    private static final int KEY_OVERHEAD_BYTES = 64;
+    private static final Codec<ReadSpec> SPEC_CODEC = Codec.of(ReadSpec.class);
 
     private final Set<ReadSpec> otherSpecs = new LinkedHashSet<>();
     private final Map<ReadSpec, KeySet> keySets = new LinkedHashMap<>();
 
+    /** The heap size of what {@link #add} has retained. */
+    private long sizeBytes;
+
     public synchronized void add(ReadSpec spec) {
         ReadSpec selection = new ReadSpec(spec.tableId(), spec.condition(), spec.filter(), null);
         if (spec.condition() instanceof KeyCondition.Equal equal) {
-            KeySet keySet = keySets.computeIfAbsent(WorkingSet.removeKeys(selection), _ -> new KeySet(equal.columns()));
+            KeySet keySet = keySets.computeIfAbsent(WorkingSet.removeKeys(selection), shape -> {
+                sizeBytes += estimateBytes(shape);
+                return new KeySet(equal.columns());
+            });
+            sizeBytes -= keySet.estimateBytes();
             equal.keys().forEach(keySet::add);
-        } else {
-            otherSpecs.add(selection);
+            sizeBytes += keySet.estimateBytes();
+        } else if (otherSpecs.add(selection)) {
+            sizeBytes += estimateBytes(selection);
         }
+    }
+
+    /** Decoded constants take about twice their encoded size. */
+    private static long estimateBytes(ReadSpec spec) {
+        return SPEC_OVERHEAD_BYTES + 2L * SPEC_CODEC.encode(spec).length;
+    }
+
+    /** Returns the heap size of the reads that {@link #add} has added. */
+    synchronized long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Replaces the reads by one of each of their whole tables. */
+    synchronized void widenToTables() {
+        List<Integer> tableIds = Stream.concat(otherSpecs.stream(), keySets.keySet().stream())
+                .map(ReadSpec::tableId)
+                .distinct()
+                .toList();
+        otherSpecs.clear();
+        keySets.clear();
+        sizeBytes = 0;
+        tableIds.forEach(tableId -> add(ReadSpec.of(tableId, KeyCondition.ALL)));
     }
 
     /** Adds the row of {@code table} with {@code primaryKey}, whether it is present or absent. */
@@ -58,6 +94,11 @@ public final class ReadSet {
         otherSpecs.addAll(other.otherSpecs);
         other.keySets.forEach((shape, keySet) ->
                 keySets.computeIfAbsent(shape, _ -> new KeySet(keySet.columns)).addAll(keySet));
+    }
+
+    synchronized void removeTables(IntPredicate isRemoved) {
+        otherSpecs.removeIf(spec -> isRemoved.test(spec.tableId()));
+        keySets.keySet().removeIf(spec -> isRemoved.test(spec.tableId()));
     }
 
     public synchronized boolean isEmpty() {
@@ -114,6 +155,10 @@ public final class ReadSet {
                 keyBytes += key.getLength();
                 keys = keys.size() > MAX_KEY_COUNT || keyBytes > MAX_KEY_BYTES ? null : keys;
             }
+        }
+
+        long estimateBytes() {
+            return keys == null ? 0 : keyBytes + (long) KEY_OVERHEAD_BYTES * keys.size();
         }
 
         void addAll(KeySet other) {

@@ -16,8 +16,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class RecordingSource implements DataSource {
     private static final int MAX_PREFETCHED_CHANGE_COUNT = 65_536;
     private static final int MAX_PREFETCHED_CHANGE_BYTES = 8 << 20;
+
+    /** Queries usually share a few small plans. A larger one has large literals, and is likely to be its query's own. */
+    private static final int MAX_UNCOUNTED_PLAN_BYTES = 8 << 10;
 
     private final DataSource remote;
     private final Supplier<Catalog> catalog;
@@ -63,6 +68,12 @@ final class RecordingSource implements DataSource {
         return uncarriedReads;
     }
 
+    /** Forgets the reads of the tables whose ids {@code isRemoved} accepts. */
+    void removeReads(IntPredicate isRemoved) {
+        workingSet.removeTables(isRemoved);
+        uncarriedReads.removeTables(isRemoved);
+    }
+
     boolean hasRoomForQuery() {
         return queryBudget.hasRoomFor(2, 0) && budget.hasRoomFor(1, 0);
     }
@@ -79,6 +90,8 @@ final class RecordingSource implements DataSource {
         try {
             // A query counts as a row, which bounds the number of those that repeat earlier reads.
             queryBudget.add(query.getContext().parameters());
+            int planBytes = Objects.requireNonNull(query.getPlan()).getEncoded().getLength();
+            queryBudget.add(0, planBytes > MAX_UNCOUNTED_PLAN_BYTES ? planBytes : 0);
             hydration.run();
             isCarried = uncarriedReads.isEmpty();
             return isCarried;
@@ -93,9 +106,15 @@ final class RecordingSource implements DataSource {
         }
     }
 
-    /** Moves the working set to {@code timestamp} and returns the number of updates that it took. */
-    long advanceTimestamp(long timestamp) {
-        long updateCount = workingSet.advanceTimestamp(remote, currentTimestamp, timestamp, memory);
+    /**
+     * Moves the working set to {@code timestamp} and returns the number of updates that it took. It stops carrying the reads that
+     * outgrow the budget.
+     *
+     * @param repeatsReads whether the statements are evaluated again if there were updates, and so record their reads again
+     */
+    long advanceTimestamp(long timestamp, boolean repeatsReads) {
+        long updateCount = workingSet.advanceTimestamp(
+                remote, currentTimestamp, timestamp, memory, budget, repeatsReads ? _ -> {} : this::recordUncarried);
         currentTimestamp = timestamp;
         return updateCount;
     }

@@ -15,6 +15,11 @@ final class SizeBudget {
         this.maxBytes = maxBytes;
     }
 
+    /** Returns an empty budget with room for replacing every row that fits this one. */
+    SizeBudget createForChanges() {
+        return new SizeBudget(2 * maxRowCount, 2 * maxBytes);
+    }
+
     void add(Row row) {
         add(1, row.getEncoded().length);
     }

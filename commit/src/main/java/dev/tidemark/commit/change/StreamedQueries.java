@@ -5,7 +5,10 @@ import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link StreamedQuery}s of one transaction, in order, and the timestamp at which their results hold. Not thread-safe. */
@@ -13,11 +16,16 @@ final class StreamedQueries {
     /** Further queries retain only their reads, so that a read-only transaction can run any number of them. */
     private static final long MAX_RETAINED_BYTES = 16 << 20;
 
+    /** Past this size of all reads, further queries count as reads of their whole tables. */
+    private static final long MAX_READ_BYTES = 32 << 20;
+
     private static final int QUERY_OVERHEAD_BYTES = 1024;
 
     private final List<StreamedQuery> queries = new ArrayList<>(0);
     private final MemoryContext memory;
+    private final Set<ExecutablePlan> plans = Collections.newSetFromMap(new IdentityHashMap<>(0));
     private long retainedBytes;
+    private long readBytes;
     private long validatedTimestamp;
     /** The changes of each statement at {@link #validatedTimestamp}, while the transaction is at a later one. */
     private @Nullable List<List<TableChanges>> validatedChanges;
@@ -29,10 +37,17 @@ final class StreamedQueries {
 
     /** Adds a query that sees {@code statementCount} statements. Without {@code plan}, its reads must not change at all. */
     StreamedQuery add(int statementCount, @Nullable ExecutablePlan plan, StatementContext context) {
+        if (!queries.isEmpty()) {
+            limitReads(queries.getLast());
+        }
         long queryBytes = QUERY_OVERHEAD_BYTES + context.parameters().getEncoded().length;
+        if (plan != null && retainedBytes <= MAX_RETAINED_BYTES && !plans.contains(plan)) {
+            queryBytes += plan.getEncoded().getLength();
+        }
         retainedBytes += queryBytes;
         if (plan != null && retainedBytes <= MAX_RETAINED_BYTES && memory.hasRoomFor(queryBytes)) {
             memory.addBytes(queryBytes);
+            plans.add(plan);
             queries.add(new StreamedQuery(statementCount, plan, context));
         } else if (queries.isEmpty()
                 || queries.getLast().hasPlan()
@@ -40,6 +55,17 @@ final class StreamedQueries {
             queries.add(new StreamedQuery(statementCount, null, StatementContext.EMPTY));
         }
         return queries.getLast();
+    }
+
+    /** Counts the reads of {@code query}, and widens them if there is no room for more. */
+    private void limitReads(StreamedQuery query) {
+        long growthBytes = query.takeReadGrowthBytes();
+        if (readBytes + growthBytes > MAX_READ_BYTES || (growthBytes > 0 && !memory.hasRoomFor(growthBytes))) {
+            query.getReads().widenToTables();
+            growthBytes += query.takeReadGrowthBytes();
+        }
+        readBytes += growthBytes;
+        memory.addBytes(growthBytes);
     }
 
     /** Returns whether a query sees the statement at {@code statementIndex}. */

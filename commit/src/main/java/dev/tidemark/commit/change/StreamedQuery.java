@@ -25,6 +25,7 @@ public final class StreamedQuery {
     private @Nullable ReceivedResult received;
     private @Nullable LiveStatement statement;
     private boolean abandoned;
+    private long countedReadBytes;
 
     /** The query sees the first {@code statementIndex} statements of its transaction. */
     StreamedQuery(int statementIndex, @Nullable ExecutablePlan plan, StatementContext context) {
@@ -78,6 +79,13 @@ public final class StreamedQuery {
 
     ReadSet getReads() {
         return reads;
+    }
+
+    /** Returns by how much the size of the reads has changed since the last call. */
+    long takeReadGrowthBytes() {
+        long previousBytes = countedReadBytes;
+        countedReadBytes = reads.getSizeBytes();
+        return countedReadBytes - previousBytes;
     }
 
     /** Returns whether the result at {@code timestamp} is still that at {@code previousTimestamp}. */

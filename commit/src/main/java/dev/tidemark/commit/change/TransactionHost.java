@@ -7,12 +7,18 @@ import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link LiveTransaction} needs from the node that runs it. A host that lacks something throws {@link TooLargeException}. */
 public interface TransactionHost {
     DataSource getSource();
+
+    /** Returns a source whose rows keep the columns of {@code catalog}, for a cursor that stays open across DDL. */
+    default DataSource getSource(Catalog catalog) {
+        return getSource();
+    }
 
     Cancellation getCancellation();
 
@@ -22,8 +28,11 @@ public interface TransactionHost {
         return DataflowLimits.DEFAULT;
     }
 
-    /** Appends {@code update} to the transaction's stage. */
+    /** Makes {@code update} part of the transaction's stage. It neither waits nor fails. */
     void stageUpdate(TableUpdate update);
+
+    /** Waits until the updates of the stage are on their way to the log. After an exception they are still part of the stage. */
+    default void sendStagedUpdates() {}
 
     /** Notes that the updates which are staged from now on belong to the second transaction. Repeating it has no effect. */
     default void beginSecondTransaction() {}

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,8 +98,19 @@ public final class WorkingSet {
         }
     }
 
-    /** Applies the changes in {@code (afterTimestamp, timestamp]} and returns how many there were. They count in {@code memory}. */
-    long advanceTimestamp(DataSource source, long afterTimestamp, long timestamp, MemoryContext memory) {
+    /**
+     * Applies the changes in {@code (afterTimestamp, timestamp]} and returns how many it read. They count in {@code memory}.
+     *
+     * @param budget counts the rows of the working set
+     * @param evictedReads receives the reads that it has removed, because they have outgrown {@code budget}
+     */
+    long advanceTimestamp(
+            DataSource source,
+            long afterTimestamp,
+            long timestamp,
+            MemoryContext memory,
+            SizeBudget budget,
+            Consumer<ReadSpec> evictedReads) {
         Map<Group, UpdateCursor> cursors = new LinkedHashMap<>();
         long updateCount = 0;
         try {
@@ -107,7 +120,14 @@ public final class WorkingSet {
                 }
             }
             for (Map.Entry<Group, UpdateCursor> entry : cursors.entrySet()) {
-                updateCount += entry.getKey().applyUpdates(entry.getValue(), memory);
+                Group group = entry.getKey();
+                List<Update> changes = new ArrayList<>();
+                boolean isComplete = collectChanges(entry.getValue(), budget.createForChanges(), memory, changes);
+                updateCount += changes.size();
+                if (!changes.isEmpty() && !group.tryApplyChanges(changes, isComplete, budget)) {
+                    groups.remove(group.shape);
+                    evictedReads.accept(group.createSpec());
+                }
             }
         } finally {
             cursors.values().forEach(UpdateCursor::close);
@@ -115,10 +135,25 @@ public final class WorkingSet {
         return updateCount;
     }
 
+    /** Adds the updates of {@code cursor} to {@code changes}, and returns false if it stopped because they exceed {@code budget}. */
+    private static boolean collectChanges(
+            UpdateCursor cursor, SizeBudget budget, MemoryContext memory, List<Update> changes) {
+        try {
+            cursor.drain(update -> {
+                // A retraction frees a row that was counted before.
+                memory.reserveBytes(update.diff() > 0 ? update.row().estimateHeapBytes() : 0);
+                changes.add(update);
+                budget.addOrThrow(update.row());
+            });
+            return true;
+        } catch (TooLargeException _) {
+            return false;
+        }
+    }
+
     /** Applies {@code changes} to the result of {@code spec}, which has been added. */
     public void applyChanges(ReadSpec spec, List<Update> changes) {
-        Objects.requireNonNull(groups.get(removeKeys(spec)))
-                .applyUpdates(UpdateCursor.of(changes), MemoryContext.UNTRACKED);
+        Objects.requireNonNull(groups.get(removeKeys(spec))).applyChanges(changes);
     }
 
     /** Returns the hint with its rows, or null unless there is exactly one and it is ordered by columns. */
@@ -141,6 +176,10 @@ public final class WorkingSet {
     /** Forgets the hints, so that the next evaluation reads current ones. */
     void removeHints() {
         groups.keySet().removeIf(WorkingSet::isHint);
+    }
+
+    void removeTables(IntPredicate isRemoved) {
+        groups.keySet().removeIf(spec -> isRemoved.test(spec.tableId()));
     }
 
     void clear() {
@@ -216,19 +255,34 @@ public final class WorkingSet {
             return result;
         }
 
-        int applyUpdates(UpdateCursor cursor, MemoryContext memory) {
-            List<Update> changes = new ArrayList<>();
-            cursor.drain(update -> {
-                // A retraction frees a row that was counted before.
-                memory.reserveBytes(update.diff() > 0 ? update.row().estimateHeapBytes() : 0);
-                changes.add(update);
-            });
+        /** Returns false, with its rows taken out of {@code budget}, if {@code changes} are incomplete or take it past its limits. */
+        boolean tryApplyChanges(List<Update> changes, boolean isComplete, SizeBudget budget) {
+            countRows(budget, -1);
+            if (!isComplete) {
+                return false;
+            }
+            applyChanges(changes);
+            countRows(budget, 1);
+            if (budget.isExceeded()) {
+                countRows(budget, -1);
+                return false;
+            }
+            return true;
+        }
+
+        private void countRows(SizeBudget budget, int sign) {
+            rowsByKey
+                    .values()
+                    .forEach(rows -> rows.forEach(update ->
+                            budget.add(sign, (long) sign * update.row().getEncoded().length)));
+        }
+
+        void applyChanges(List<Update> changes) {
             if (!changes.isEmpty()) {
                 splitByKey(changes, rowsByKey.keySet())
                         .forEach((key, keyChanges) -> rowsByKey.merge(
                                 key, keyChanges, (rows, added) -> Updates.applyChanges(shape, rows, added)));
             }
-            return changes.size();
         }
     }
 }

@@ -139,7 +139,12 @@ class LiveTransactionPropertyTest {
             Host sequencer = new Host(database, RequestLimits.DEFAULT, true);
             WorkingSet workingSet = WorkingSet.of(live.getCarriedReads());
             workingSet.advanceTimestamp(
-                    sequencer, live.getTimestamp(), database.getTimestamp(), MemoryContext.UNTRACKED);
+                    sequencer,
+                    live.getTimestamp(),
+                    database.getTimestamp(),
+                    MemoryContext.UNTRACKED,
+                    RequestLimits.DEFAULT.createBudget(),
+                    _ -> {});
             try (LiveTransaction folded = startTransaction(plan, sequencer, workingSet)) {
                 folded.evaluateStatements();
                 assertThat(getResult(folded)).isEqualTo(evaluateFromScratch());

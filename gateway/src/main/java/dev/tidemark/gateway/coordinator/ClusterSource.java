@@ -61,8 +61,8 @@ public final class ClusterSource implements DataSource {
     private final ResultCache results;
     private final SharedCopies copies;
     private final Supplier<Catalog> catalog;
-    private final AtomicLong scannedRowCount = new AtomicLong();
-    private final AtomicLong changeCount = new AtomicLong();
+    private final AtomicLong scannedRowCount;
+    private final AtomicLong changeCount;
 
     ClusterSource(
             Transport transport,
@@ -76,11 +76,24 @@ public final class ClusterSource implements DataSource {
         this.transport = transport;
         this.context = context;
         this.catalog = catalog;
+        scannedRowCount = new AtomicLong();
+        changeCount = new AtomicLong();
+    }
+
+    /** Creates a source that adds its work to the counts of {@code original}. */
+    private ClusterSource(ClusterSource original, Catalog fixedCatalog) {
+        results = original.results;
+        copies = original.copies;
+        transport = original.transport;
+        context = original.context;
+        catalog = () -> fixedCatalog;
+        scannedRowCount = original.scannedRowCount;
+        changeCount = original.changeCount;
     }
 
     /** Returns a source whose rows have the columns of {@code fixedCatalog}, whatever DDL follows. */
     public ClusterSource withCatalog(Catalog fixedCatalog) {
-        return new ClusterSource(transport, context, results, copies, () -> fixedCatalog);
+        return new ClusterSource(this, fixedCatalog);
     }
 
     /** Returns a source whose pages count in {@code memory} until they have been consumed. */

@@ -4,7 +4,6 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.QueryEnvironment;
-import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.change.StreamedQuery;
 import dev.tidemark.commit.outcome.TransactionId;
@@ -55,10 +54,23 @@ final class ClusterTransaction implements Transaction {
 
     @Override
     public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
-        beginCall(cancellation);
+        return ReplanningCursor.open(services.snapshots(), statement, cancellation, isRestart -> {
+            beginCall(cancellation);
+            if (isRestart && state.getOptions().singleQuery() && snapshot != null) {
+                // Its names may have other meanings now, and no other statement shares the snapshot.
+                snapshot.close();
+                snapshot = null;
+            }
+            return openQuery(statement);
+        });
+    }
+
+    private UpdateCursor openQuery(Statement statement) {
         Catalog catalog = services.snapshots().getSnapshot().catalog();
         ExecutablePlan plan = statement.planner().apply(catalog);
-        if (plan.readsTables() && !state.getOptions().singleQuery()) {
+        // A view may read no table, and still be replaced.
+        if (!state.getOptions().singleQuery()
+                && (plan.readsTables() || !statement.namedColumns().get().isEmpty())) {
             return runValidatedQuery(statement);
         }
         if (plan.readsTables()) {
@@ -104,8 +116,8 @@ final class ClusterTransaction implements Transaction {
         Workspace current = openWorkspace();
         ExecutablePlan plan = statement.planner().apply(current.getLive().getCatalog());
         checkNames(statement, current.getLive().getCatalog());
-        if (plan.readsFewRows()) {
-            return runValidatedQuery(current, statement, plan, true);
+        if (!plan.readsTables() || plan.readsFewRows()) {
+            return runValidatedQuery(current, statement, plan, plan.readsTables());
         }
         long startRowCount = state.getSource().getScannedRowCount();
         return Cursors.withCloseAction(
@@ -129,7 +141,9 @@ final class ClusterTransaction implements Transaction {
         removeUnanswered(current);
         return live.streamQuery(plan, statement.context(), (source, query) -> {
             if (query.hasPlan()) {
-                current.addStreamedPlan(plan, statement);
+                current.getDependencies().addPlan(plan, statement.planner());
+            } else {
+                current.getDependencies().addUnretainedPlan(plan);
             }
             return openCursor(plan, statement, source, query);
         });
@@ -220,8 +234,16 @@ final class ClusterTransaction implements Transaction {
         if (live.getSucceededCount() < index) {
             return throwFatalError(error);
         }
+        LiveStatement failed = live.getStatements().get(index);
+        boolean dependsOnData = failed.getFixedError() == null;
+        if (!dependsOnData && isValidated(error)) {
+            if (failed.getPlan() instanceof ExecutablePlan plan) {
+                current.getDependencies().addFailingPlan(plan, statement.planner());
+            } else {
+                current.getDependencies().addPlanningError(error, statement.planner());
+            }
+        }
         discardChanges(current, () -> {
-            boolean dependsOnData = live.getStatements().get(index).getFixedError() == null;
             current.truncateStatements(dependsOnData ? index + 1 : index);
             if (dependsOnData) {
                 live.discardFailedStatement();
@@ -229,6 +251,13 @@ final class ClusterTransaction implements Transaction {
             }
         });
         throw error.toException();
+    }
+
+    /** Timeouts and resource errors do not follow from the catalog or the data. */
+    private static boolean isValidated(SqlError error) {
+        return !error.state().isRetryable()
+                && error.state() != SqlState.QUERY_CANCELED
+                && error.state() != SqlState.OUT_OF_MEMORY;
     }
 
     private <T> T throwFatalError(SqlError error) {
@@ -289,7 +318,7 @@ final class ClusterTransaction implements Transaction {
             if (fatalError != null) {
                 throw fatalError.toException();
             }
-            removeUnanswered(current);
+            removePrefetched(current);
             undoStatements(current, startIndex);
         });
     }
@@ -307,13 +336,13 @@ final class ClusterTransaction implements Transaction {
         try {
             removal.run();
         } catch (SqlException e) {
-            fatalError = writeIndexes.isEmpty() ? null : e.getError();
-            if (fatalError == null) {
-                ReadSet reads = current.collectAllReads();
+            fatalError = e.getError();
+            if (writeIndexes.isEmpty()) {
+                Workspace replacement = current.createReplacement();
                 closeWorkspace();
-                Workspace replacement = openWorkspace();
-                replacement.getLive().requireUnchanged(reads);
+                workspace = replacement;
                 undoStatements(replacement, 0);
+                fatalError = null;
             }
         }
     }
@@ -435,6 +464,15 @@ final class ClusterTransaction implements Transaction {
     private Workspace openWorkspace() {
         ClusterSnapshot clusterSnapshot = takeSnapshot();
         try {
+            if (workspace instanceof Workspace current
+                    && current.getLive().getCatalog().version()
+                            != clusterSnapshot.catalog().version()) {
+                // They are planned again if they run.
+                discardChanges(current, () -> removePrefetched(current));
+            }
+            if (fatalError != null) {
+                throw fatalError.toException();
+            }
             if (workspace != null) {
                 workspace.moveTo(clusterSnapshot);
                 return workspace;
@@ -450,12 +488,16 @@ final class ClusterTransaction implements Transaction {
         return workspace;
     }
 
+    private void removePrefetched(Workspace current) {
+        if (current.getLive().getStatements().size() > bufferedSteps.size()) {
+            current.truncateStatements(bufferedSteps.size());
+        }
+    }
+
     /** Removes the statements that were only prefetched, and evaluates the others. */
     private void removeUnanswered(Workspace current) {
         LiveTransaction live = current.getLive();
-        if (live.getStatements().size() > bufferedSteps.size()) {
-            current.truncateStatements(bufferedSteps.size());
-        }
+        removePrefetched(current);
         live.evaluateStatements();
         if (live.getError() != null) {
             throwFatalError(live.getError());

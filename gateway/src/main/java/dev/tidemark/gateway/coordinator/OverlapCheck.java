@@ -60,7 +60,7 @@ final class OverlapCheck {
         tableId = Objects.requireNonNull(plan.getTargetTable()).id();
     }
 
-    /** Holds {@code update} back, and returns whether there are now enough for {@link #claimRows}. */
+    /** Notes {@code update}, and returns whether there are now enough for {@link #claimRows}. */
     boolean addUpdate(TableUpdate update) {
         updates.add(update);
         sizeBytes += update.row().getEncoded().length;
@@ -68,8 +68,8 @@ final class OverlapCheck {
                 || sizeBytes > WriteFootprint.MAX_PART_BYTES;
     }
 
-    List<TableUpdate> getUpdates() {
-        return updates;
+    int getUpdateCount() {
+        return updates.size();
     }
 
     /** Claims the statement's rows for the empty stage {@code stageId}, and throws {@link OverlapException} if it should wait. */

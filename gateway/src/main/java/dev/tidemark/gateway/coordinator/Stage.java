@@ -35,7 +35,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Streams the updates of one large transaction into the log, invisible until it commits. Not thread-safe. */
+/**
+ * Streams the updates of one large transaction into the log, invisible until it commits. Each method takes its updates before it
+ * waits, and a chunk stays queued until the log has it, so an exception loses nothing. Not thread-safe.
+ */
 final class Stage {
 
     /** The chunks in flight suffice for this rate at the log's latency, within the next two bounds. */
@@ -73,6 +76,9 @@ final class Stage {
     private final int partitionCount;
     private final int chunkBytes;
     private final ChunkBuffers buffers;
+    /** The chunks that have left {@link #buffers}, with one element for each request that is not sent yet. */
+    private final Queue<List<ChunkData>> unsentChunks = new ArrayDeque<>();
+
     private final Queue<PendingChunk> pendingChunks = new ArrayDeque<>();
     private final ReadSet newKeys = new ReadSet();
     private final Map<Integer, TableDefinition> newKeyTables = new TreeMap<>();
@@ -135,8 +141,9 @@ final class Stage {
         }
         ChunkData chunk = buffers.add(update);
         if (chunk != null) {
-            sendChunks(List.of(chunk));
+            unsentChunks.add(List.of(chunk));
         }
+        sendChunks();
         limitMemory();
     }
 
@@ -150,10 +157,11 @@ final class Stage {
                 .forEach(chunk -> newKeyPartitions.add(chunk.partition()));
         clearUnvalidatedKeys();
         validatedTimestamp = 0;
-        buffers.addChanges(changes, chunk -> sendChunks(List.of(chunk)));
+        buffers.addChanges(changes, chunk -> unsentChunks.add(List.of(chunk)));
         if (changes.reference() != null) {
             addReference(changes.reference());
         }
+        sendChunks();
         limitMemory();
     }
 
@@ -215,8 +223,9 @@ final class Stage {
         waitForThrottle(sumReferencedBytes(unsentReferences)
                 * topology.replicas().getFirst().size()
                 / Math.max(1, topology.listNodes(Topology.Role.WORKER).size()));
-        sendRequest(List.of(), List.copyOf(unsentReferences), 0);
+        startRequest(List.of(), List.copyOf(unsentReferences), 0);
         unsentReferences.clear();
+        awaitChunks(computeWindowBytes());
     }
 
     private static long sumReferencedBytes(List<ChunkReference> references) {
@@ -322,30 +331,35 @@ final class Stage {
             List<ChunkData> chunks = buffers.copyChunks();
             int chunksPerRequest = (int) Math.max(1, (long) chunkBytes * chunks.size() / buffers.getBufferedBytes());
             buffers.clear();
-            Lists.partition(chunks, chunksPerRequest).forEach(this::sendChunks);
+            unsentChunks.addAll(Lists.partition(chunks, chunksPerRequest));
         }
+        sendChunks();
         awaitChunks(0);
     }
 
-    private void sendChunks(List<ChunkData> chunks) {
-        long byteCount =
-                chunks.stream().mapToLong(chunk -> chunk.updates().getLength()).sum();
-        waitForThrottle(byteCount);
-        sendRequest(chunks, List.of(), byteCount);
+    private void sendChunks() {
+        while (!unsentChunks.isEmpty()) {
+            long byteCount = unsentChunks.element().stream()
+                    .mapToLong(chunk -> chunk.updates().getLength())
+                    .sum();
+            waitForThrottle(byteCount);
+            startRequest(unsentChunks.element(), List.of(), byteCount);
+            unsentChunks.remove();
+            awaitChunks(computeWindowBytes());
+        }
     }
 
-    private void sendRequest(List<ChunkData> chunks, List<ChunkReference> references, long byteCount) {
+    private void startRequest(List<ChunkData> chunks, List<ChunkReference> references, long byteCount) {
         SequencerRequest.AppendChunk request =
                 new SequencerRequest.AppendChunk(id, chunkCount, chunks, references, inSecondPart);
-        chunkCount = request.sequence() + 1;
-        unpreparedBytes += byteCount;
         pendingChunks.add(new PendingChunk(
                 request,
                 sequencer.startCall(request),
                 byteCount,
                 services.platform().getNanos()));
+        chunkCount = request.sequence() + 1;
+        unpreparedBytes += byteCount;
         pendingBytes += byteCount;
-        awaitChunks(computeWindowBytes());
     }
 
     private long computeWindowBytes() {

@@ -27,12 +27,17 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +56,12 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private final Services services;
     private final TransactionState state;
     private final List<Statement> statements = new ArrayList<>();
-    /** One statement for each plan of a streamed query, to find out whether a later catalog changes it. */
-    private final Map<ExecutablePlan, Statement> streamedStatements = new IdentityHashMap<>(0);
+    /** The updates of the stage that {@link #stage} has not received yet. */
+    private final Queue<TableUpdate> queuedUpdates = new ArrayDeque<>(0);
+    /** The tables of all those updates, including the ones of removed statements, which cancel each other. */
+    private final IntSet stagedTableIds = new IntArraySet();
+
+    private CatalogDependencies dependencies = new CatalogDependencies();
 
     private final LiveTransaction live;
     private final HistoryHold hold;
@@ -99,20 +108,22 @@ final class Workspace implements TransactionHost, AutoCloseable {
         return stage;
     }
 
-    /** Returns the stage, and opens it first if the transaction has staged no update yet. */
+    /** Returns the stage with all updates of the transaction, and opens it first if necessary. */
     Stage openStage() {
+        Stage current = openStageWithoutUpdates();
+        overlapCheck = null;
+        while (!queuedUpdates.isEmpty()) {
+            current.add(queuedUpdates.remove(), live.getCatalog());
+        }
+        return current;
+    }
+
+    private Stage openStageWithoutUpdates() {
         Stage current = stage;
         if (current == null) {
             current = adoptStage(services.sequencer()
                     .sendRequest(new SequencerRequest.OpenStage(services.instanceId()), getCancellation())
                     .timestamp());
-        }
-        if (overlapCheck != null) {
-            List<TableUpdate> heldUpdates = overlapCheck.getUpdates();
-            overlapCheck = null;
-            for (TableUpdate update : heldUpdates) {
-                current.add(update, live.getCatalog());
-            }
         }
         return current;
     }
@@ -166,22 +177,42 @@ final class Workspace implements TransactionHost, AutoCloseable {
         statements.add(ROLLBACK);
     }
 
-    void addStreamedPlan(ExecutablePlan plan, Statement statement) {
-        streamedStatements.putIfAbsent(plan, statement);
+    /** Returns what the results of the statements that this workspace does not hold require of a later catalog. */
+    CatalogDependencies getDependencies() {
+        return dependencies;
+    }
+
+    /** Returns a workspace without statements, in which any change to the reads or the plans of this one is a conflict. It does not wait. */
+    Workspace createReplacement() {
+        ClusterSnapshot latest = services.snapshots().getSnapshot();
+        Workspace replacement = new Workspace(
+                services,
+                state,
+                new ClusterSnapshot(live.getTimestamp(), live.getCatalog(), latest.topology(), latest.outcomeHorizon()),
+                false);
+        ReadSet reads = collectStatementReads();
+        live.listStreamedReads().forEach(reads::add);
+        replacement.live.requireUnchanged(reads);
+        replacement.dependencies = dependencies;
+        for (int index = 0; index < statements.size(); index++) {
+            if (live.getStatements().get(index).getPlan() instanceof ExecutablePlan plan) {
+                dependencies.addPlan(plan, statements.get(index).planner());
+            }
+        }
+        return replacement;
     }
 
     /** Returns the reads of the statements, and those that cover the keys that the stage inserts. */
     ReadSet collectStatementReads() {
         ReadSet reads = live.collectStatementReads();
-        if (live.isStaged()) {
-            reads.addAll(openStage().getNewKeyReads());
+        if (stage instanceof Stage current) {
+            reads.addAll(current.getNewKeyReads());
         }
-        return reads;
-    }
-
-    ReadSet collectAllReads() {
-        ReadSet reads = collectStatementReads();
-        live.listStreamedReads().forEach(reads::add);
+        for (TableUpdate update : queuedUpdates) {
+            if (update.isNewKey()) {
+                reads.addKey(live.getCatalog().getTable(update.tableId()), update.key());
+            }
+        }
         return reads;
     }
 
@@ -228,6 +259,11 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     @Override
+    public DataSource getSource(Catalog catalog) {
+        return state.getSource().withCatalog(catalog);
+    }
+
+    @Override
     public Cancellation getCancellation() {
         return state.getCancellation();
     }
@@ -244,22 +280,31 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     @Override
     public void stageUpdate(TableUpdate update) {
+        queuedUpdates.add(update);
+        stagedTableIds.add(update.tableId());
+    }
+
+    @Override
+    public void sendStagedUpdates() {
+        if (queuedUpdates.isEmpty()) {
+            return;
+        }
         if (checksOverlap && stage == null) {
-            holdBackUpdate(update);
+            checkOverlap();
         } else {
-            openStage().add(update, live.getCatalog());
+            openStage();
         }
     }
 
-    private void holdBackUpdate(TableUpdate update) {
+    /** Holds the updates back until there are enough to claim the statement's rows. */
+    private void checkOverlap() {
         LiveStatement statement = live.getStatements().getFirst();
         OverlapCheck check = overlapCheck != null
                 ? overlapCheck
                 : new OverlapCheck(services, Objects.requireNonNull(statement.getPlan()), statement.getContext());
         overlapCheck = check;
-        if (check.addUpdate(update)) {
-            overlapCheck = null;
-            Stage opened = openStage();
+        if (queuedUpdates.stream().skip(check.getUpdateCount()).anyMatch(check::addUpdate)) {
+            Stage opened = openStageWithoutUpdates();
             try {
                 check.claimRows(opened.getId(), live.getCatalog().version(), live.getTimestamp(), getCancellation());
             } catch (OverlapCheck.OverlapException e) {
@@ -267,7 +312,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
                 stage = null;
                 throw e;
             }
-            check.getUpdates().forEach(held -> opened.add(held, live.getCatalog()));
+            openStage();
         }
     }
 
@@ -338,27 +383,30 @@ final class Workspace implements TransactionHost, AutoCloseable {
         }
     }
 
+    /** Validates everything that was derived from the current catalog against {@code catalog}, and then replaces it. */
     private void adoptCatalog(Catalog catalog) {
-        for (int index = 0; index < statements.size(); index++) {
-            ExecutablePlan plan = live.getStatements().get(index).getPlan();
-            if (plan != null && !isStillValid(plan, statements.get(index), catalog)) {
-                throw new PlanChangedException();
-            }
+        IntPredicate isUnchanged = tableId -> live.hasSameColumns(tableId, catalog);
+        if (!IntStream.range(0, statements.size()).allMatch(index -> isStillValid(index, catalog))
+                || !dependencies.areValid(catalog)
+                || !stagedTableIds.intStream().allMatch(isUnchanged)
+                || !live.listStreamedReads().stream()
+                        .mapToInt(ReadSpec::tableId)
+                        .allMatch(isUnchanged)) {
+            throw new PlanChangedException();
         }
-        streamedStatements.forEach((plan, statement) -> {
-            if (!isStillValid(plan, statement, catalog)) {
-                throw new PlanChangedException();
-            }
-        });
         live.setCatalog(catalog);
         state.setCatalog(catalog);
     }
 
-    private static boolean isStillValid(ExecutablePlan plan, Statement statement, Catalog catalog) {
-        try {
-            return plan.isEquivalent(statement.planner().apply(catalog));
-        } catch (SqlException e) {
-            return false;
+    private boolean isStillValid(int statementIndex, Catalog catalog) {
+        LiveStatement statement = live.getStatements().get(statementIndex);
+        Function<Catalog, ExecutablePlan> planner =
+                statements.get(statementIndex).planner();
+        if (statement.getPlan() instanceof ExecutablePlan plan) {
+            return CatalogDependencies.hasSamePlan(plan, planner, catalog);
         }
+        // A ROLLBACK TO SAVEPOINT has neither a plan nor an error.
+        return !(statement.getFixedError() instanceof SqlError error)
+                || CatalogDependencies.hasSameError(error, planner, catalog);
     }
 }

@@ -40,7 +40,7 @@ public final class SessionActivity {
     private volatile @Nullable Transaction runningTransaction;
     private volatile String statementText = "";
     private volatile long statementStartMicros;
-    private volatile Cancellation cancellation = new Cancellation();
+    private final Cancellation cancellation = new Cancellation();
     private volatile @Nullable SqlError terminationReason;
     private @Nullable Timeout timeout;
 
@@ -122,16 +122,14 @@ public final class SessionActivity {
         phase = newPhase;
     }
 
-    /** The cancellation is replaced only after it has fired, so a portal that is resumed later still observes it. */
+    /** It is the same for all statements, so that cursors and dataflows which outlive theirs observe only the current one. */
     public Cancellation getCancellation() {
         return cancellation;
     }
 
     /** Leaves the idle state. A cancellation that arrived too late for the last pipeline does not affect this one. */
     public void beginPipeline(long statementTimeoutMillis) {
-        if (cancellation.isCancelled()) {
-            cancellation = new Cancellation();
-        }
+        cancellation.reset();
         phase = Phase.PROCESSING;
         startStatementTimer(statementTimeoutMillis);
         checkNotTerminated();
@@ -154,8 +152,7 @@ public final class SessionActivity {
     public void startStatementTimer(long timeoutMillis) {
         stopTimer();
         if (timeoutMillis > 0) {
-            Cancellation target = cancellation;
-            timeout = timer.newTimeout(_ -> cancel(target, STATEMENT_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
+            timeout = timer.newTimeout(_ -> cancel(STATEMENT_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -176,18 +173,17 @@ public final class SessionActivity {
 
     /** Cancels the running statement, and returns false if there is none. */
     boolean cancelStatement() {
-        Cancellation target = cancellation;
         if (phase.isIdle()) {
             return false;
         }
-        cancel(target, USER_REQUEST);
+        cancel(USER_REQUEST);
         return true;
     }
 
     /** Cancels the running statement and ends the session with {@code reason}. */
     public void terminate(SqlError reason) {
         terminationReason = reason;
-        cancel(cancellation, reason);
+        cancel(reason);
         connection.closeAfterTimeout();
     }
 
@@ -230,8 +226,8 @@ public final class SessionActivity {
                 transaction == null ? null : transaction.getProgress());
     }
 
-    private void cancel(Cancellation target, SqlError reason) {
-        target.cancel(reason);
+    private void cancel(SqlError reason) {
+        cancellation.cancel(reason);
         connection.wakeUp();
     }
 }

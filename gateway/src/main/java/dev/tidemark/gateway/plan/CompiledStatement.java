@@ -42,7 +42,9 @@ public record CompiledStatement(
         List<Evaluator[]> settingChanges = query.settingChanges().stream()
                 .map(change -> ExpressionCompiler.compileAll(List.of(change.name(), change.value(), change.local())))
                 .toList();
-        LocalQuery localQuery = query.asOf() == null ? LocalQuery.tryCompile(query.plan()) : null;
+        // A view of constants can be replaced, so a transaction must validate a query that names one.
+        LocalQuery localQuery =
+                query.asOf() == null && planned.namedColumns().isEmpty() ? LocalQuery.tryCompile(query.plan()) : null;
         return new CompiledStatement(
                 parsed, planned, catalog.version(), executables, locks, localQuery, settingChanges);
     }

@@ -35,6 +35,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -63,6 +64,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private long logDigest;
     private double shortPageProbability = 0.1;
     private Predicate<WorkerProtocol.PrepareStage> hasWrongChecksum = _ -> false;
+    private Consumer<CommitRequest> commitListener = _ -> {};
     private int encodedPageCount;
     private int outcomeReadCount;
     private int refillCount;
@@ -91,6 +93,10 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     void reportWrongChecksums(Predicate<WorkerProtocol.PrepareStage> selector) {
         hasWrongChecksum = selector;
+    }
+
+    void setCommitListener(Consumer<CommitRequest> listener) {
+        commitListener = listener;
     }
 
     void setShortPageProbability(double probability) {
@@ -154,6 +160,10 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
         if (request instanceof WorkerProtocol.PrepareStage preparation && hasWrongChecksum.test(preparation)) {
             return CompletableFuture.failedFuture(new SqlException(SqlState.DATA_CORRUPTED, "wrong checksum"));
+        }
+        if (request instanceof WorkerProtocol.ReadRequest read
+                && !state.catalog().tables().containsKey(read.spec().tableId())) {
+            return CompletableFuture.failedFuture(new SqlException(SqlState.UNDEFINED_TABLE, "the table was dropped"));
         }
         if (workerDelayNanos > 0) {
             platform.sleep(workerDelayNanos, new Cancellation());
@@ -228,6 +238,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                 && commit.reads().head() instanceof QueueHead head
                 && head.refill() != null) {
             refillCount++;
+        }
+        if (request instanceof CommitRequest commit) {
+            commitListener.accept(commit);
         }
         sequencer.submitRequest(request, recipient);
         appendBatches();

@@ -22,6 +22,7 @@ final class SimulatedPlatform implements Platform {
     private final Semaphore loopTurn = new Semaphore(0);
     private final Set<Thread> actors = new HashSet<>();
     private Semaphore actorTurn = new Semaphore(0);
+    private Runnable waitListener = () -> {};
     private long nanos;
     private long eventCount;
     private Throwable actorFailure;
@@ -43,6 +44,11 @@ final class SimulatedPlatform implements Platform {
     /** Returns a delay that is usually below {@code typicalNanos} and sometimes 30 times as long. */
     long drawDelayNanos(long typicalNanos) {
         return random.nextLong(typicalNanos) * (drawChance(0.03) ? 30 : 1);
+    }
+
+    /** Runs {@code listener} whenever an actor is about to wait. */
+    void setWaitListener(Runnable listener) {
+        waitListener = listener;
     }
 
     void schedule(long delayNanos, Runnable action) {
@@ -71,6 +77,7 @@ final class SimulatedPlatform implements Platform {
 
     /** Suspends the calling actor until {@code future} is complete, and returns it. */
     <T> CompletableFuture<T> suspendUntil(CompletableFuture<T> future) {
+        waitListener.run();
         Semaphore ownTurn = actorTurn;
         future.whenComplete((_, _) -> schedule(0, () -> resume(ownTurn)));
         loopTurn.release();

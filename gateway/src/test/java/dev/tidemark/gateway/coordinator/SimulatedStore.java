@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A plain multi-version copy of the tables that checks the invariants of every entry as it applies it. */
@@ -78,9 +79,22 @@ final class SimulatedStore {
                 commitStage(committed.getLastPartId(), entry.lastTimestamp());
             } else if (record instanceof ControlRecord.CatalogChanged(Catalog newCatalog)) {
                 catalog = newCatalog;
+                catalog.tables().values().forEach(this::padRows);
             }
         }
         lastTimestamp = entry.lastTimestamp();
+    }
+
+    /** Gives every version of every row the values of the columns that were added to {@code table}. */
+    private void padRows(TableDefinition table) {
+        getTable(table.id())
+                .values()
+                .forEach(versions -> versions.replaceAll((_, version) -> version.map(row ->
+                        Row.of(IntStream.range(0, table.columns().size())
+                                .mapToObj(index -> index < row.getWidth()
+                                        ? row.get(index)
+                                        : table.columns().get(index).missingValue())
+                                .toArray()))));
     }
 
     List<Row> listRows(int tableId, long timestamp) {

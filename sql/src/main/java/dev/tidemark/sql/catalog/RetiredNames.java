@@ -6,12 +6,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks the names whose meaning DDL has ended: by a drop, a rename or the replacement of a view. A read at a past timestamp
- * is planned with the current catalog, so it is refused if one of its names meant something else at that timestamp.
+ * Tracks the names whose meaning DDL has changed: by a drop, a rename, a new table or the replacement of a view. A read at a past
+ * timestamp is planned with the current catalog, so it is refused if one of its names meant something else, or nothing, at that timestamp.
  */
 public final class RetiredNames {
     private static final int NO_TABLE = 0;
@@ -34,19 +35,50 @@ public final class RetiredNames {
             ViewDefinition current = changed.views().get(view.id());
             if (current == null
                     || !current.name().equals(view.name())
-                    || (!view.materialized() && !current.plan().equals(view.plan()))) {
+                    || (!view.materialized()
+                            && !current.plan().equals(view.plan())
+                            && current.plannerVersion() == view.plannerVersion())) {
                 retired.put(new Name(NO_TABLE, view.name()), timestamp);
+            }
+        }
+        for (TableDefinition table : changed.tables().values()) {
+            if (table.kind() == TableKind.BASE) {
+                listNewNames(previous.tables().get(table.id()), table).forEach(name -> retired.put(name, timestamp));
+            }
+        }
+        for (ViewDefinition view : changed.views().values()) {
+            ViewDefinition earlier = previous.views().get(view.id());
+            Name name = new Name(NO_TABLE, view.name());
+            if (earlier != null && !earlier.name().equals(view.name())) {
+                retired.put(name, timestamp);
+            } else if (earlier == null && view.namedColumns() != null) {
+                // A new view equals its definition at every timestamp at which the names in that had their meaning.
+                listNames(changed, view.namedColumns()).stream()
+                        .filter(retired::containsKey)
+                        .forEach(used -> retired.merge(name, Objects.requireNonNull(retired.get(used)), Math::max));
             }
         }
         return changed.withRetiredNames(retired);
     }
 
+    /** An added column is not among them, because the rows before it have its default. */
+    private static List<Name> listNewNames(@Nullable TableDefinition earlier, TableDefinition table) {
+        if (earlier == null || earlier.kind() != TableKind.BASE) {
+            return List.of(new Name(NO_TABLE, table.name()));
+        }
+        return listRetiredNames(table, earlier);
+    }
+
+    /** Returns the names in {@code table} that are others in {@code current}, which is another version of it. */
     private static List<Name> listRetiredNames(TableDefinition table, @Nullable TableDefinition current) {
         List<Name> names = new ArrayList<>();
         if (current == null || !current.name().equals(table.name())) {
             names.add(new Name(NO_TABLE, table.name()));
         }
-        for (int position = 0; current != null && position < table.columns().size(); position++) {
+        int columnCount = current == null
+                ? 0
+                : Math.min(table.columns().size(), current.columns().size());
+        for (int position = 0; current != null && position < columnCount; position++) {
             String name = table.columns().get(position).name();
             if (!name.equals(current.columns().get(position).name())) {
                 names.add(new Name(table.id(), name));
@@ -58,16 +90,21 @@ public final class RetiredNames {
     /** Throws {@code errorState} if a relation or column in {@code namedColumns}, which holds positions by relation id, had another meaning at {@code timestamp}. */
     public static void checkUnchangedSince(
             Catalog catalog, Map<Integer, Set<Integer>> namedColumns, long timestamp, SqlState errorState) {
+        listNames(catalog, namedColumns).forEach(name -> checkName(catalog, name, timestamp, errorState));
+    }
+
+    private static List<Name> listNames(Catalog catalog, Map<Integer, Set<Integer>> namedColumns) {
+        List<Name> names = new ArrayList<>();
         namedColumns.forEach((id, positions) -> {
             if (catalog.views().get(id) instanceof ViewDefinition view) {
-                checkName(catalog, new Name(NO_TABLE, view.name()), timestamp, errorState);
-                return;
+                names.add(new Name(NO_TABLE, view.name()));
+            } else if (catalog.tables().get(id) instanceof TableDefinition table) {
+                names.add(new Name(NO_TABLE, table.name()));
+                positions.forEach(position ->
+                        names.add(new Name(id, table.columns().get(position).name())));
             }
-            TableDefinition table = catalog.getTable(id);
-            checkName(catalog, new Name(NO_TABLE, table.name()), timestamp, errorState);
-            positions.forEach(position -> checkName(
-                    catalog, new Name(id, table.columns().get(position).name()), timestamp, errorState));
         });
+        return names;
     }
 
     private static void checkName(Catalog catalog, Name name, long timestamp, SqlState errorState) {
@@ -75,7 +112,7 @@ public final class RetiredNames {
         if (timestamp < retiredTimestamp) {
             throw new SqlException(
                     errorState,
-                    "cannot read at timestamp %d: the %s name \"%s\" had another definition until timestamp %d"
+                    "cannot read at timestamp %d: the %s name \"%s\" had another definition, or none, until timestamp %d"
                             .formatted(
                                     timestamp,
                                     name.tableId() == NO_TABLE ? "relation" : "column",

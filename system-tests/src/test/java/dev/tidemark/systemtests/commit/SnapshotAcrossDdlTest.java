@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,6 +87,20 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
                 beginTransaction(session);
                 assertThat(listRows(session, statement)).isNotEmpty();
             }
+        }
+    }
+
+    @Test
+    void writeOfRowsThatViolateALaterConstraintIsASerializationFailure() throws SQLException {
+        try (Connection session = cluster.connect(1);
+                Connection other = cluster.connect(1)) {
+            createTables(other);
+            beginTransaction(session);
+            executeAll(other, "DELETE FROM docks WHERE id = 2", "ALTER TABLE docks ADD UNIQUE (load)");
+
+            assertThatThrownBy(() -> executeAll(session, "DELETE FROM docks WHERE id <= 2"))
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
         }
     }
 

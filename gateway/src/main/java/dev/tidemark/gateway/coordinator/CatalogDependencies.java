@@ -1,0 +1,82 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * The plans and planning errors behind the results that a client has received for statements which its {@link Workspace} does not
+ * hold: streamed queries, and statements that failed whatever the data. Not thread-safe.
+ */
+final class CatalogDependencies {
+    /** Each failure retains its statement, which no memory context counts. */
+    private static final int MAX_FAILURE_COUNT = 64;
+
+    private final Map<ExecutablePlan, Function<Catalog, ExecutablePlan>> planners = new IdentityHashMap<>(0);
+    private final List<PlanningError> planningErrors = new ArrayList<>(0);
+    private int failureCount;
+
+    /** Whether a dependency was not retained, so that every other catalog is invalid. */
+    private boolean incomplete;
+
+    private record PlanningError(SqlError error, Function<Catalog, ?> planner) {}
+
+    static boolean hasSamePlan(ExecutablePlan plan, Function<Catalog, ExecutablePlan> planner, Catalog catalog) {
+        try {
+            return plan.isEquivalent(planner.apply(catalog));
+        } catch (SqlException e) {
+            return false;
+        }
+    }
+
+    static boolean hasSameError(SqlError error, Function<Catalog, ?> planner, Catalog catalog) {
+        try {
+            Object _ = planner.apply(catalog);
+            return false;
+        } catch (SqlException e) {
+            return e.getState() == error.state() && e.getError().message().equals(error.message());
+        }
+    }
+
+    void addPlan(ExecutablePlan plan, Function<Catalog, ExecutablePlan> planner) {
+        planners.putIfAbsent(plan, planner);
+    }
+
+    /** Adds {@code plan} of a statement that there is no memory to retain. */
+    void addUnretainedPlan(ExecutablePlan plan) {
+        incomplete |= !planners.containsKey(plan);
+    }
+
+    /** Adds {@code plan} of a statement that fails at every timestamp. */
+    void addFailingPlan(ExecutablePlan plan, Function<Catalog, ExecutablePlan> planner) {
+        if (!planners.containsKey(plan) && tryCountFailure()) {
+            addPlan(plan, planner);
+        }
+    }
+
+    void addPlanningError(SqlError error, Function<Catalog, ?> planner) {
+        if (tryCountFailure()) {
+            planningErrors.add(new PlanningError(error, planner));
+        }
+    }
+
+    /** Returns whether {@code catalog}, which is a later one, gives the same plans and errors. */
+    boolean areValid(Catalog catalog) {
+        return !incomplete
+                && planners.entrySet().stream()
+                        .allMatch(entry -> hasSamePlan(entry.getKey(), entry.getValue(), catalog))
+                && planningErrors.stream()
+                        .allMatch(failure -> hasSameError(failure.error(), failure.planner(), catalog));
+    }
+
+    private boolean tryCountFailure() {
+        incomplete |= ++failureCount > MAX_FAILURE_COUNT;
+        return !incomplete;
+    }
+}
