@@ -47,6 +47,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -344,6 +345,9 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
 
         @Override
         public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {}
+
+        @Override
+        public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, Cancellation cancellation) {}
 
         @Override
         public void enableAtomicMode() {}

@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -268,6 +269,16 @@ final class ClusterTransaction implements Transaction {
     private void addWrite(Step step) {
         writeIndexes.add(bufferedSteps.size());
         bufferedSteps.add(step);
+    }
+
+    @Override
+    public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, Cancellation cancellation) {
+        beginCall(cancellation);
+        Workspace current = openWorkspace();
+        current.getDependencies().addPlanningError(error, planner);
+        if (!CatalogDependencies.hasSameError(error, planner, current.getLive().getCatalog())) {
+            validationError = new Workspace.PlanChangedException().toError();
+        }
     }
 
     @Override

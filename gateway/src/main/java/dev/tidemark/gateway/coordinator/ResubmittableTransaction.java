@@ -5,6 +5,7 @@ import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +126,11 @@ final class ResubmittableTransaction implements Transaction {
         return result != null
                 ? result
                 : RepeatedQuery.createResult(services, state.getOptions(), statement, cancellation);
+    }
+
+    @Override
+    public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, Cancellation cancellation) {
+        delegate.recordPlanningError(error, planner, cancellation);
     }
 
     @Override

@@ -2,8 +2,11 @@ package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +60,9 @@ public interface Transaction extends AutoCloseable {
      * them has changed, or if a transaction that locked one of them has committed since the snapshot.
      */
     void lockRows(LockingClauses clauses, Cancellation cancellation);
+
+    /** Makes the commit fail with 40001 unless {@code planner} still fails with {@code error}, which the client has received. */
+    void recordPlanningError(SqlError error, Function<Catalog, ?> planner, Cancellation cancellation);
 
     /** Makes the commit report a key that another transaction took from a buffered blind write as 40001, instead of 23505. */
     void enableAtomicMode();

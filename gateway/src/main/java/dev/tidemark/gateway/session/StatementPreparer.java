@@ -232,10 +232,16 @@ final class StatementPreparer {
         } catch (SqlException e) {
             Catalog latest = CatalogUpgrader.awaitUpgradedCatalog(
                     resources.coordinator(), resources.activity().getCancellation());
-            if (latest.version() == catalog.version()) {
-                throw e;
+            SqlException failure = e;
+            if (latest.version() != catalog.version()) {
+                try {
+                    return planner.apply(latest);
+                } catch (SqlException latestFailure) {
+                    failure = latestFailure;
+                }
             }
-            return planner.apply(latest);
+            machine.recordPlanningError(failure.getError(), planner);
+            throw failure;
         }
     }
 

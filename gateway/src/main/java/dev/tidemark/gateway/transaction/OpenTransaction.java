@@ -22,10 +22,12 @@ import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionActivity.Phase;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,10 @@ final class OpenTransaction {
 
     void enableAtomicMode() {
         transaction.enableAtomicMode();
+    }
+
+    void recordPlanningError(SqlError error, Function<Catalog, ?> planner) {
+        transaction.recordPlanningError(error, planner, getCancellation());
     }
 
     boolean hasLockingRead() {

@@ -7,10 +7,12 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.wire.MessageWriter.Severity;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -264,6 +266,10 @@ final class StatementRunner {
         if (bufferedCount < getBufferedCount()) {
             getTransaction().rollBackTo(bufferedCount);
         }
+    }
+
+    void recordPlanningError(SqlError error, Function<Catalog, ?> planner) {
+        getTransaction().recordPlanningError(error, planner);
     }
 
     /** Discards the buffered writes and the snapshot. */

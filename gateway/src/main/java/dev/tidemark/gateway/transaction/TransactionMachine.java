@@ -12,10 +12,12 @@ import dev.tidemark.gateway.settings.TransactionPosition;
 import dev.tidemark.gateway.transaction.StatementRunner.Ending;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.gateway.wire.MessageWriter.Severity;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -369,6 +371,13 @@ public final class TransactionMachine {
         settings.restoreSnapshot(savepoint.settings());
         state = State.EXPLICIT;
         return savepoint.number();
+    }
+
+    /** Notes that {@code planner} has failed with {@code error}, which COMMIT must validate if a savepoint lets the transaction go on. */
+    public void recordPlanningError(SqlError error, Function<Catalog, ?> planner) {
+        if (state == State.EXPLICIT && !savepoints.isEmpty()) {
+            runner.recordPlanningError(error, planner);
+        }
     }
 
     public void requireTransactionBlock(String command) {

@@ -4,6 +4,7 @@ import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
@@ -99,6 +100,29 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
             executeAll(other, "DELETE FROM docks WHERE id = 2", "ALTER TABLE docks ADD UNIQUE (load)");
 
             assertThatThrownBy(() -> executeAll(session, "DELETE FROM docks WHERE id <= 2"))
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT lanes FROM docks", "UPDATE docks SET lanes = 1", "SELECT * FROM lane_limit"})
+    void commitValidatesResultsThatOnlyDdlChanges(String statement) throws SQLException {
+        try (Connection session = cluster.connect(1);
+                Connection other = cluster.connect(1)) {
+            createTables(other);
+            executeAll(other, "CREATE OR REPLACE VIEW lane_limit AS SELECT 1 AS lanes");
+            beginTransaction(session);
+            executeAll(session, "SAVEPOINT attempt");
+            Throwable failure = catchThrowable(() -> executeAll(session, statement));
+            executeAll(session, "ROLLBACK TO attempt", "INSERT INTO new_docks (id) VALUES (9)");
+            executeAll(
+                    other,
+                    failure == null
+                            ? "CREATE OR REPLACE VIEW lane_limit AS SELECT 2 AS lanes"
+                            : "ALTER TABLE docks ADD lanes int");
+
+            assertThatThrownBy(() -> executeAll(session, "COMMIT"))
                     .isInstanceOfSatisfying(
                             SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
         }
