@@ -1,6 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.core.Interval;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -9,6 +8,7 @@ import dev.tidemark.dataflow.source.ExactSum;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.SortKey;
+import dev.tidemark.sql.value.Intervals;
 import dev.tidemark.sql.value.Numerics;
 import dev.tidemark.sql.value.ValueMeter;
 import java.math.BigDecimal;
@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The final step of each aggregate function. The methods throw {@link SqlException} for a result that is out of range. */
 final class AggregateFunctions {
-    private static final int DAYS_PER_MONTH = 30;
-
     private AggregateFunctions() {}
 
     /** Returns the sum or the average of {@code count} values. */
@@ -36,7 +34,7 @@ final class AggregateFunctions {
                 case NUMERIC -> average ? Numerics.divide(sum.toDecimal(), BigDecimal.valueOf(count)) : sum.toDecimal();
                 case FLOAT8 -> average ? sum.toDouble() / count : sum.toDouble();
                 case FLOAT4 -> roundToFloat(average ? sum.toDouble() / count : sum.toDouble());
-                case INTERVAL -> average ? divideInterval(sum.toInterval(), count) : sum.toInterval();
+                case INTERVAL -> average ? Intervals.divide(sum.toInterval(), (double) count) : sum.toInterval();
                 default -> sum.toLong();
             };
         } catch (ArithmeticException _) {
@@ -107,12 +105,5 @@ final class AggregateFunctions {
             throw new ArithmeticException("sum of reals overflows");
         }
         return (float) value;
-    }
-
-    /** Carries the remainder of the months into days, and that of the days into microseconds. */
-    private static Interval divideInterval(Interval sum, long count) {
-        long days = sum.days() + sum.months() % count * DAYS_PER_MONTH;
-        double micros = (double) sum.micros() / count + (double) (days % count) / count * Interval.MICROS_PER_DAY;
-        return new Interval((int) (sum.months() / count), Math.toIntExact(days / count), Math.round(micros));
     }
 }

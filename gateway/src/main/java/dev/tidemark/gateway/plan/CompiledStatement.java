@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.plan;
 
+import com.google.common.collect.ImmutableMap;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Evaluator;
@@ -10,6 +11,7 @@ import dev.tidemark.sql.statement.PlannedStatement;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param executables the plans that the coordinator runs: several for TRUNCATE, none for DDL and session commands
  * @param lockExecutables for each of {@link PlannedStatement#locks}, the query of its rows, if it has one
  * @param localQuery present if the gateway can evaluate the statement by itself
- * @param settingChanges the name, value and locality of each {@code set_config} call
+ * @param settingChanges the name, value and locality of each {@code set_config} call, by the index of its column in ascending order
  */
 public record CompiledStatement(
         ParsedStatement parsed,
@@ -28,7 +30,7 @@ public record CompiledStatement(
         List<ExecutablePlan> executables,
         List<Optional<ExecutablePlan>> lockExecutables,
         @Nullable LocalQuery localQuery,
-        List<Evaluator[]> settingChanges) {
+        Map<Integer, Evaluator[]> settingChanges) {
     public static CompiledStatement compile(ParsedStatement parsed, PlannedStatement planned, Catalog catalog) {
         List<ExecutablePlan> executables = listPlans(planned.action()).stream()
                 .map(plan -> ExecutablePlan.compile(plan, catalog))
@@ -37,11 +39,13 @@ public record CompiledStatement(
                 .map(lock -> Optional.ofNullable(lock.rows()).map(rows -> ExecutablePlan.compile(rows, catalog)))
                 .toList();
         if (!(planned.action() instanceof Action.Query query)) {
-            return new CompiledStatement(parsed, planned, catalog.version(), executables, locks, null, List.of());
+            return new CompiledStatement(parsed, planned, catalog.version(), executables, locks, null, Map.of());
         }
-        List<Evaluator[]> settingChanges = query.settingChanges().stream()
-                .map(change -> ExpressionCompiler.compileAll(List.of(change.name(), change.value(), change.local())))
-                .toList();
+        Map<Integer, Evaluator[]> settingChanges = query.settingChanges().stream()
+                .collect(ImmutableMap.toImmutableMap(
+                        Action.SettingChange::columnIndex,
+                        change ->
+                                ExpressionCompiler.compileAll(List.of(change.name(), change.value(), change.local()))));
         // A view of constants can be replaced, so a transaction must validate a query that names one.
         LocalQuery localQuery =
                 query.asOf() == null && planned.namedColumns().isEmpty() ? LocalQuery.tryCompile(query.plan()) : null;

@@ -11,18 +11,19 @@ import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A query that computes one row from no table, such as {@code SELECT set_config(...)}. It needs no snapshot and no RPC. */
 public final class LocalQuery {
-    /** The projections, innermost first. The first reads no columns. */
+    /** The projections below {@link #outputs}, innermost first. The first reads no columns. */
     private final List<Evaluator> projections;
 
-    private final int outputWidth;
+    private final Evaluator[] outputs;
 
-    private LocalQuery(List<Evaluator> projections, int outputWidth) {
+    private LocalQuery(List<Evaluator> projections, Evaluator[] outputs) {
         this.projections = projections;
-        this.outputWidth = outputWidth;
+        this.outputs = outputs;
     }
 
     /** Returns null unless {@code query} consists of projections of one constant row. */
@@ -36,18 +37,27 @@ public final class LocalQuery {
             return null;
         }
         expressions.add(values.rows().getFirst());
+        List<Expression> outputs = expressions.removeFirst().subList(0, query.outputWidth());
         return new LocalQuery(
                 expressions.reversed().stream()
                         .map(projection -> ExpressionCompiler.compile(new Expression.Tuple(projection, SqlType.RECORD)))
                         .toList(),
-                query.outputWidth());
+                ExpressionCompiler.compileAll(outputs));
     }
 
-    public Row evaluateRow(StatementContext context) {
+    /** {@code afterColumn} receives the index and the context of each evaluated column, and returns the context of the next one. */
+    public Row evaluateRow(
+            StatementContext context, BiFunction<Integer, StatementContext, StatementContext> afterColumn) {
         Row row = Row.EMPTY;
         for (Evaluator projection : projections) {
             row = (Row) Objects.requireNonNull(projection.evaluate(row, context));
         }
-        return row.getWidth() == outputWidth ? row : row.slice(0, outputWidth);
+        @Nullable Object[] values = new Object[outputs.length];
+        StatementContext columnContext = context;
+        for (int index = 0; index < outputs.length; index++) {
+            values[index] = outputs[index].evaluate(row, columnContext);
+            columnContext = afterColumn.apply(index, columnContext);
+        }
+        return Row.of(values);
     }
 }

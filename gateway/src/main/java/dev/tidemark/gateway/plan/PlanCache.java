@@ -16,6 +16,7 @@ import dev.tidemark.sql.syntax.StatementKind;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.cache.CaffeineCacheMetrics;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToIntFunction;
 
 /** Caches parse trees by text, and plans by text, parameter types and catalog version. Any thread may call it. */
@@ -80,7 +81,7 @@ public final class PlanCache {
                     List.of(),
                     List.of(),
                     null,
-                    List.of());
+                    Map.of());
         }
         Key key = new Key(parsed.text(), declaredTypes, catalog.version());
         CompiledStatement cached = plans.getIfPresent(key);

@@ -32,6 +32,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the statement of a portal. Its result is sent at once, or when the transaction state machine has run it. */
@@ -136,10 +137,12 @@ final class StatementExecutor {
         ResultReceiver sender = (result, _) -> results.sendResult(portal, result, maxRowCount, zone);
         switch (compiled.getAction()) {
             case Action.Query query -> {
-                applySettingChanges(compiled, context);
                 if (compiled.localQuery() instanceof LocalQuery local) {
-                    results.sendRows(portal, List.of(local.evaluateRow(context)), maxRowCount, zone);
+                    Row row = local.evaluateRow(
+                            context, (index, current) -> applySettingChange(compiled, index, current));
+                    results.sendRows(portal, List.of(row), maxRowCount, getZone());
                 } else {
+                    applySettingChanges(compiled, query.plan().outputWidth(), context);
                     submitQuery(portal, query.asOf(), context, position, sender);
                 }
             }
@@ -156,17 +159,35 @@ final class StatementExecutor {
         }
     }
 
-    private void applySettingChanges(CompiledStatement compiled, StatementContext context) {
-        for (Evaluator[] change : compiled.settingChanges()) {
-            if (!(change[0].evaluate(Row.EMPTY, context) instanceof String name)) {
-                throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+    /** Runs the {@code set_config} calls of a query whose columns are all evaluated in {@code context}. */
+    private void applySettingChanges(CompiledStatement compiled, int columnCount, StatementContext context) {
+        StatementContext changed = context;
+        for (int index : compiled.settingChanges().keySet()) {
+            changed = applySettingChange(compiled, index, changed);
+            Set<String> readNames = compiled.executables().getFirst().getSettingNames();
+            if (index < columnCount - 1
+                    && !changed.retainSettings(readNames).equals(context.retainSettings(readNames))) {
+                throw SqlException.createUnsupported("set_config of a setting that a query with a subquery reads");
             }
-            settings.setValue(
-                    name,
-                    (String) change[1].evaluate(Row.EMPTY, context),
-                    change[2].isTrue(Row.EMPTY, context),
-                    machine.getPosition());
         }
+    }
+
+    /** Runs the {@code set_config} call of the column at {@code index}, if it is one, and returns the context for the next column. */
+    private StatementContext applySettingChange(CompiledStatement compiled, int index, StatementContext context) {
+        Evaluator[] change = compiled.settingChanges().get(index);
+        if (change == null) {
+            return context;
+        }
+        if (!(change[0].evaluate(Row.EMPTY, context) instanceof String name)) {
+            throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+        }
+        settings.setValue(
+                name,
+                (String) change[1].evaluate(Row.EMPTY, context),
+                change[2].isTrue(Row.EMPTY, context),
+                machine.getPosition());
+        return new StatementContext(
+                context.parameters(), context.startMicros(), context.seed(), settings.captureValues());
     }
 
     private void submitQuery(

@@ -15,6 +15,7 @@ import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -68,6 +69,6 @@ final class UnplannableWrites {
                 List.of(),
                 List.of(),
                 null,
-                List.of());
+                Map.of());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.settings;
 
+import com.google.common.collect.Sets;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -8,16 +9,23 @@ import dev.tidemark.core.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one session, as they change with its transactions. For the session's thread only. */
 public final class SessionSettings {
+    private static final int MAX_APPLICATION_NAME_COUNT = 128;
+
     private final SettingValues defaults;
     private SettingValues committed;
     private SettingValues session;
     private SettingValues current;
+
+    /** The application's settings that the session has assigned. As in PostgreSQL, they stay defined after a rollback or a reset. */
+    private Set<String> applicationNames = Set.of();
+
     private @Nullable SettingValues reported;
     private @Nullable RequestId requestId;
     private long commitTimestamp;
@@ -68,6 +76,11 @@ public final class SessionSettings {
             current = changed;
             return;
         }
+        if (Setting.findSetting(key) == null
+                && !applicationNames.contains(key)
+                && applicationNames.size() < MAX_APPLICATION_NAME_COUNT) {
+            applicationNames = Sets.union(applicationNames, Set.of(key)).immutableCopy();
+        }
         if (!local) {
             session = hasLocalValues() ? session.withValue(key, canonical) : changed;
         }
@@ -116,7 +129,7 @@ public final class SessionSettings {
 
     /** Returns all current values. Later assignments do not change the result. */
     public Map<String, String> captureValues() {
-        return new CapturedSettings(getValues(), getRequestIdText(), commitTimestamp, readTimestamp);
+        return new CapturedSettings(getValues(), applicationNames, getRequestIdText(), commitTimestamp, readTimestamp);
     }
 
     /** Returns the name and value of every setting. */

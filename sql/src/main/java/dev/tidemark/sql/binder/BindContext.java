@@ -10,6 +10,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Parameter;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.function.TypeCategory;
 import dev.tidemark.sql.logical.Decorrelator;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Relation;
@@ -145,6 +146,10 @@ public final class BindContext {
         return rowOrders;
     }
 
+    boolean hasUntypedParameters() {
+        return parameterTypes.contains(SqlType.UNKNOWN);
+    }
+
     Expression createParameter(int index) {
         if (index >= parameterTypes.size()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
@@ -169,6 +174,21 @@ public final class BindContext {
                 : expression;
     }
 
+    /**
+     * As {@link #refreshType}, unless reading the parameter as its inferred type could lose a part of a {@code target} value. It then stays
+     * unknown, so that its cast reports the two types as inconsistent.
+     */
+    private Expression refreshTypeFor(Expression expression, SqlType target) {
+        Expression typed = refreshType(expression);
+        boolean keepsValue = !typed.type().isArray()
+                && switch (typed.type().kind()) {
+                    case TEXT, VARCHAR -> true;
+                    case INT2, INT4, INT8, NUMERIC -> TypeCategory.getCategory(target) == TypeCategory.NUMBER;
+                    default -> false;
+                };
+        return keepsValue ? typed : expression;
+    }
+
     /** Converts {@code expressions} to their common type. {@code construct}, such as CASE, is for the error. */
     List<Expression> unifyTypes(String construct, List<? extends Expression> expressions) {
         SqlType type = Functions.retainLength(
@@ -180,12 +200,12 @@ public final class BindContext {
                 expressions);
         return Relations.mapAll(
                 expressions,
-                expression -> functions.castExpression(refreshType(expression), type, CastContext.IMPLICIT));
+                expression -> functions.castExpression(refreshTypeFor(expression, type), type, CastContext.IMPLICIT));
     }
 
     /** Converts {@code value} for storage in {@code column}. */
     public Expression castForColumn(Expression value, ColumnDefinition column) {
-        Expression typed = refreshType(value);
+        Expression typed = refreshTypeFor(value, column.type());
         if (!Functions.canCast(typed.type(), column.type(), CastContext.ASSIGNMENT)) {
             throw SqlError.of(
                             SqlState.DATATYPE_MISMATCH,

@@ -10,7 +10,6 @@ import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.function.ResolvedCall;
 import dev.tidemark.sql.logical.ColumnSets;
-import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
@@ -86,11 +85,9 @@ final class CallBinder {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + clause.name());
         }
-        ResolvedCall call = context.getFunctions().resolveSetFunction(name, arguments);
-        List<Column> columns = context.getPlanning().createColumns(call.types());
-        Column first = clause.requireDeferred()
-                .addOperator(new Relation.FlatMap(Relation.UNIT, call.function(), call.arguments(), false, columns));
-        return columns.size() == 1 ? first : new Expression.Tuple(List.copyOf(columns), SqlType.RECORD);
+        List<Column> columns =
+                clause.requireDeferred().addSetFunction(context.getFunctions().resolveSetFunction(name, arguments));
+        return columns.size() == 1 ? columns.getFirst() : new Expression.Tuple(List.copyOf(columns), SqlType.RECORD);
     }
 
     private @Nullable Expression expandMacro(QualifiedName name, List<Expression> arguments) {

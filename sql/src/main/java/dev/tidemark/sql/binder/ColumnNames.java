@@ -16,6 +16,7 @@ final class ColumnNames {
         }
         return switch (node) {
             case ExpressionNode.Cast cast -> cast.type().kind().getCatalogName();
+            case ExpressionNode.Collate collate -> deriveName(collate.operand());
             case ExpressionNode.Case _ -> "case";
             default -> ANONYMOUS;
         };
@@ -28,6 +29,7 @@ final class ColumnNames {
             case ExpressionNode.Call call -> call.name().name();
             case ExpressionNode.WindowCall window -> findOwnName(window.call());
             case ExpressionNode.Cast cast -> findOwnName(cast.operand());
+            case ExpressionNode.Collate collate -> findOwnName(collate.operand());
             case ExpressionNode.Case choice -> findOwnName(choice.otherwise());
             case ExpressionNode.Subscript subscript -> findOwnName(subscript.container());
             case ExpressionNode.Exists _ -> "exists";

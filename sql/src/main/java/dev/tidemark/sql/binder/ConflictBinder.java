@@ -96,12 +96,8 @@ final class ConflictBinder {
 
     /** As in PostgreSQL, a proposed row must satisfy the NOT NULL and CHECK constraints even if it conflicts. */
     BoundWrite bindConflicts(Projection proposed) {
-        Projection checked = new Projection(
-                Relations.createFilter(
-                        proposed.relation(),
-                        Expressions.splitConjuncts(target.checkNewRow(proposed.columns(), Expressions.TRUE))),
-                proposed.columns());
         boolean mayRepeatKeys = !RelationProperties.hasExactlyOneRow(proposed.relation());
+        Projection checked = mayRepeatKeys ? checkInLastColumn(proposed) : checkInFilter(proposed);
         if (node.assignments().isEmpty()) {
             return bindDoNothing(checked, mayRepeatKeys);
         }
@@ -111,7 +107,11 @@ final class ConflictBinder {
         if (node.where() != null || mayChangeKey()) {
             return bindDoUpdateInOrder(checked);
         }
-        RowOrders.Ordered ordered = target.deriveReturningOrder(checked.relation());
+        // Even for constant rows, a change of an existing row replaces its result out of order.
+        RowOrders.Ordered ordered =
+                target.hasReturningClause() && RowOrders.getKind(checked.relation()) != RowOrders.Kind.UNSPECIFIED
+                        ? rowOrders.deriveTotalOrder(checked.relation())
+                        : new RowOrders.Ordered(checked.relation(), List.of());
 
         Projection grouped = refuseRepeatedKeys(new Projection(
                 ordered.relation(), Relations.concat(checked.columns(), listSortColumns(ordered.order()))));
@@ -119,6 +119,22 @@ final class ConflictBinder {
         return bindDoUpdate(
                 new Projection(grouped.relation(), grouped.columns().subList(0, width)),
                 replaceSortColumns(ordered.order(), grouped.columns().stream().skip(width)));
+    }
+
+    /** The optimizer may move a filter below whatever removes rows from {@code proposed}, so this must have exactly one row. */
+    private Projection checkInFilter(Projection proposed) {
+        return new Projection(
+                Relations.createFilter(
+                        proposed.relation(),
+                        Expressions.splitConjuncts(target.checkNewRow(proposed.columns(), Expressions.TRUE))),
+                proposed.columns());
+    }
+
+    /** The column is computed for exactly the proposed rows, because they are numbered before any join with the table. */
+    private Projection checkInLastColumn(Projection proposed) {
+        List<Expression> values = new ArrayList<>(proposed.columns());
+        values.add(target.checkNewRow(proposed.columns(), values.removeLast()));
+        return planning.materialize(proposed.relation(), values);
     }
 
     private static List<Column> listSortColumns(List<AggregateCall.Ordering> order) {
@@ -286,11 +302,11 @@ final class ConflictBinder {
         Projection joined = joinExistingRows(proposed);
         List<Column> existing = getExistingColumns(joined);
         Expression isNew = createIsNew(existing);
+        Map<Integer, Expression> assigned = bindAssignments(joined);
         Relation applied = node.where() == null
                 ? joined.relation()
                 : target.getDeferred()
                         .applyFilter(joined.relation(), new Expression.Or(List.of(isNew, bindWhere(joined))));
-        Map<Integer, Expression> assigned = bindAssignments(joined);
         Projection newRow = target.computeRow(
                 applied,
                 IntStream.range(0, existing.size())
@@ -308,9 +324,9 @@ final class ConflictBinder {
         Projection joined = joinExistingRows(numbered.rows());
         List<Column> existing = getExistingColumns(joined);
         int width = existing.size();
+        Map<Integer, Expression> assigned = bindAssignments(joined);
         Expression isUpdated =
                 new Expression.And(List.of(new Expression.Not(createIsNew(existing)), bindWhere(joined)));
-        Map<Integer, Expression> assigned = bindAssignments(joined);
         Expression updatedRow = BoundWrite.createRow(IntStream.range(0, width)
                 .mapToObj(position -> assigned.getOrDefault(position, existing.get(position)))
                 .toList());

@@ -10,6 +10,7 @@ import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.ConstantFolder;
+import dev.tidemark.sql.function.ResolvedCall;
 import dev.tidemark.sql.function.SetFunctions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Decorrelator;
@@ -75,6 +76,20 @@ final class DeferredColumns {
     Column addOperator(Relation operator) {
         return addProducer(new Producer(Kind.OPERATOR, operator, Relations.getDefinedColumns(operator)))
                 .getFirst();
+    }
+
+    /** Defers {@code call} and returns its columns. Equal calls share them, so a key that repeats a call of the select list is that call. */
+    List<Column> addSetFunction(ResolvedCall call) {
+        return listSetFunctions().stream()
+                .filter(known -> known.function().equals(call.function())
+                        && known.arguments().equals(call.arguments()))
+                .map(Relation.FlatMap::columns)
+                .findFirst()
+                .orElseGet(() -> {
+                    List<Column> columns = context.getPlanning().createColumns(call.types());
+                    addOperator(new Relation.FlatMap(Relation.UNIT, call.function(), call.arguments(), false, columns));
+                    return columns;
+                });
     }
 
     Column addOrdinal(@Nullable Integer sequenceId) {
@@ -231,13 +246,33 @@ final class DeferredColumns {
         return producersById.isEmpty() ? input : attachIds(input, ColumnSets.collectIds(expressions));
     }
 
-    /** Returns {@code input} with every deferred set-returning function, whether or not it is read, because it changes the row count. */
-    Relation attachSetFunctions(Relation input) {
-        List<Relation.FlatMap> calls = producersById.values().stream()
+    /** Returns the set-returning functions that are not attached yet. Each changes the row count, whether or not it is read. */
+    List<Relation.FlatMap> listSetFunctions() {
+        return producersById.values().stream()
                 .filter(producer -> producer.kind() == Kind.OPERATOR && producer.relation() instanceof Relation.FlatMap)
                 .map(producer -> (Relation.FlatMap) producer.relation())
                 .distinct()
                 .toList();
+    }
+
+    /** Returns those of {@link #listSetFunctions} that {@code expressions} read, directly or through other deferred columns. */
+    List<Relation.FlatMap> findSetFunctions(List<Expression> expressions) {
+        BitSet ids = ColumnSets.collectIds(expressions);
+        for (int knownCount = 0; knownCount < ids.cardinality(); ) {
+            knownCount = ids.cardinality();
+            producersById.forEach((id, producer) -> {
+                if (ids.get(id)) {
+                    ids.or(Relations.collectAllIds(producer.relation()));
+                }
+            });
+        }
+        return listSetFunctions().stream()
+                .filter(call -> ids.intersects(ColumnSets.collectIds(call.columns())))
+                .toList();
+    }
+
+    /** Returns {@code input} with the rows of the deferred {@code calls} side by side. */
+    Relation attachSetFunctions(Relation input, List<Relation.FlatMap> calls) {
         List<Column> columns =
                 calls.stream().flatMap(call -> call.columns().stream()).toList();
         if (calls.size() > 1) {

@@ -11,11 +11,13 @@ import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
+import dev.tidemark.sql.function.TypeCategory;
 import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -96,11 +98,7 @@ final class ExpressionBinder {
                             : resolveOperator(binary.operator(), bind(binary.left()), bind(binary.right()));
                 });
             case ExpressionNode.Not not -> new Expression.Not(bindCondition(not.operand(), "NOT"));
-            case ExpressionNode.IsNull test ->
-                Expressions.combineConjuncts(Relations.mapAll(
-                        new WholeRows(this).bindFields(test.operand()),
-                        operand ->
-                                test.negated() ? Predicates.createIsNotNull(operand) : new Expression.IsNull(operand)));
+            case ExpressionNode.IsNull test -> new WholeRows(this).bindNullTest(test);
             case ExpressionNode.IsTruthValue test ->
                 new Comparison(
                         ComparisonOperator.NOT_DISTINCT,
@@ -132,6 +130,7 @@ final class ExpressionBinder {
             case ExpressionNode.Subscript subscript ->
                 functions.resolveSubscript(bind(subscript.container()), bind(subscript.index()));
             case ExpressionNode.Cast cast -> bindCast(cast);
+            case ExpressionNode.Collate collate -> checkCollatable(bind(collate.operand()));
             case ExpressionNode.Case choice -> bindCase(choice);
             case ExpressionNode.Call call ->
                 locateError(call.name().position(), () -> new CallBinder(this).bindCall(call));
@@ -258,18 +257,30 @@ final class ExpressionBinder {
         return functions.castExpression(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
     }
 
+    private static Expression checkCollatable(Expression operand) {
+        TypeCategory category = TypeCategory.getCategory(operand.type().toElementType());
+        if (category != TypeCategory.STRING && category != TypeCategory.UNKNOWN) {
+            throw new SqlException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "collations are not supported by type " + operand.type().withoutModifiers());
+        }
+        return operand;
+    }
+
     private Expression bindCase(ExpressionNode.Case choice) {
         Expression subject = choice.subject() == null ? null : context.resolveUnknown(bind(choice.subject()));
-        List<Expression> conditions = choice.conditions().stream()
-                .map(condition -> subject == null
-                        ? bindCondition(condition, "CASE/WHEN")
-                        : resolveOperator("=", subject, bind(condition)))
-                .toList();
+        List<Expression> conditions = new ArrayList<>();
+        List<Expression> branches = new ArrayList<>();
+        for (ExpressionNode condition : choice.conditions()) {
+            conditions.add(
+                    subject == null
+                            ? bindCondition(condition, "CASE/WHEN")
+                            : resolveOperator("=", subject, bind(condition)));
+            branches.add(bind(choice.results().get(branches.size())));
+        }
         // PostgreSQL considers the ELSE result first when it chooses the type.
-        Expression otherwise =
-                choice.otherwise() == null ? new Constant(null, SqlType.UNKNOWN) : bind(choice.otherwise());
-        List<Expression> results =
-                context.unifyTypes("CASE", Relations.concat(List.of(otherwise), bindAll(choice.results())));
+        branches.addFirst(choice.otherwise() == null ? new Constant(null, SqlType.UNKNOWN) : bind(choice.otherwise()));
+        List<Expression> results = context.unifyTypes("CASE", branches);
         return Expressions.mapChildren(
                 new Expression.Case(conditions, List.copyOf(results.subList(1, results.size())), results.getFirst()),
                 clause.createErrorDeferral(conditions.getFirst()));

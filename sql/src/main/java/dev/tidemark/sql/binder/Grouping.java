@@ -2,6 +2,7 @@ package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
@@ -61,9 +62,10 @@ final class Grouping {
     /** Sets the rows to group, after all aggregates have been added. */
     void setInput(Relation rows, List<Expression> keys) {
         BitSet aggregateIds = getAggregateIds();
+        Relation expanded = deferred.attachSetFunctions(rows, deferred.findSetFunctions(keys));
         RowOrders.Ordered ordered = aggregates.keySet().stream().anyMatch(AggregateCall::followsInputOrder)
-                ? context.getRowOrders().deriveTotalOrder(rows)
-                : new RowOrders.Ordered(rows, List.of());
+                ? context.getRowOrders().deriveTotalOrder(expanded)
+                : new RowOrders.Ordered(expanded, List.of());
         inputOrder = ordered.order();
 
         List<Expression> operands = new ArrayList<>(keys);
@@ -118,10 +120,12 @@ final class Grouping {
     /** Returns whether {@code column} belongs to a table whose primary key is among the group keys. */
     private boolean isDeterminedByKeys(Relation relation, Column column) {
         if (relation instanceof Relation.Scan scan) {
-            return scan.columns().contains(column)
-                    && keysByExpression
-                            .values()
-                            .containsAll(scan.getColumns(scan.table().primaryKey()));
+            List<Integer> key = scan.table().uniqueConstraints().stream()
+                    .filter(TableDefinition.UniqueConstraint::primary)
+                    .map(TableDefinition.UniqueConstraint::columns)
+                    .findFirst()
+                    .orElse(scan.table().primaryKey());
+            return scan.columns().contains(column) && keysByExpression.values().containsAll(scan.getColumns(key));
         }
         return Relations.getInputs(relation).stream().anyMatch(child -> isDeterminedByKeys(child, column));
     }

@@ -16,6 +16,7 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -92,6 +93,12 @@ final class InsertBinder {
                 .toList();
         List<List<Expression>> rows = new ArrayList<>();
         for (List<ExpressionNode> nodes : list.rows()) {
+            // As in PostgreSQL, casts in the row type a parameter before its columns do.
+            Iterator<Expression> bound = binder.getExpressionBinder()
+                    .bindAll(nodes.stream()
+                            .filter(node -> !(node instanceof ExpressionNode.Default))
+                            .toList())
+                    .iterator();
             List<Expression> row = new ArrayList<>();
             for (int index = 0; index < width; index++) {
                 int position = positions.get(index);
@@ -99,10 +106,7 @@ final class InsertBinder {
                         nodes.get(index) instanceof ExpressionNode.Default
                                 ? new Constant(
                                         null, table.columns().get(position).type())
-                                : convertValue(
-                                        insert,
-                                        position,
-                                        binder.getExpressionBinder().bind(nodes.get(index))));
+                                : convertValue(insert, position, bound.next()));
             }
             mixedIndexes.forEach(index ->
                     row.add(nodes.get(index) instanceof ExpressionNode.Default ? Expressions.TRUE : Expressions.FALSE));

@@ -76,12 +76,18 @@ final class JoinBinder {
         List<Expression> conditions = new ArrayList<>();
         List<Expression> merged = new ArrayList<>();
         for (String name : names) {
-            List<Expression> pair = context.unifyTypes(
-                    "JOIN/USING", List.of(findColumn(left, name, "left"), findColumn(right, name, "right")));
-            conditions.add(binder.compareRows("=", pair.subList(0, 1), pair.subList(1, 2)));
+            List<Column> columns = List.of(findColumn(left, name, "left"), findColumn(right, name, "right"));
+            List<Expression> pair = context.unifyTypes("JOIN/USING", columns);
+            conditions.add(binder.compareRows("=", columns.subList(0, 1), columns.subList(1, 2)));
             merged.add(
                     switch (join.type()) {
-                        case INNER, LEFT -> pair.getFirst();
+                        // As in PostgreSQL, a column that needs no conversion is preferred.
+                        case INNER ->
+                            pair.stream()
+                                    .filter(Column.class::isInstance)
+                                    .findFirst()
+                                    .orElse(pair.getFirst());
+                        case LEFT -> pair.getFirst();
                         case RIGHT -> pair.getLast();
                         case FULL ->
                             new Expression.Coalesce(pair, pair.getFirst().type());

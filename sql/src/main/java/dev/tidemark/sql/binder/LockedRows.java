@@ -2,8 +2,10 @@ package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.PlanImporter;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.Repeatability;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +53,22 @@ public record LockedRows(Relation.Scan scan, @Nullable Relation relation) {
                 node,
                 listScans(source.relation()).stream()
                         .filter(scan -> !ColumnSets.collectIds(scan.columns()).intersects(excludedIds))
+                        .flatMap(scan -> replaceViewFragment(context, scan))
                         .map(scan -> new LockedRows(scan, hasColumns(scan, outputIds) ? relation : null))
                         .toList());
         return new BoundQuery(relation, query.names(), query.outputs(), query.order(), query.origins());
+    }
+
+    /** The stored rows of a materialized view cannot be traced to those of its inputs, so new scans of the input tables stand for them. */
+    private static Stream<Relation.Scan> replaceViewFragment(BindContext context, Relation.Scan scan) {
+        if (scan.table().kind() != TableKind.VIEW_FRAGMENT) {
+            return Stream.of(scan);
+        }
+        Plan rows = context.getCatalog().getFragment(scan.table().id()).rows();
+        Relation inputs = new PlanImporter(context.getPlanning(), context.getCatalog())
+                .importPlan(rows)
+                .relation();
+        return listScans(inputs).stream().flatMap(input -> replaceViewFragment(context, input));
     }
 
     /** The locked rows are found by a plan of their own, whose LIMIT must keep the same rows as that of the statement. */

@@ -32,12 +32,13 @@ final class QueryBinder {
         return bound;
     }
 
-    /** Runs {@code binding} in a scope that has {@code nodes}, and then binds the unreferenced ones for their errors and parameter types. */
+    /** Runs {@code binding} in a scope that has {@code nodes}. Those are bound first, because a parameter's first use decides its type. */
     <T> T bindWithCommonTables(List<QueryNode.CommonTable> nodes, Scope outer, Function<Scope, T> binding) {
         List<CommonTable> tables = new ArrayList<>();
         Scope scope = outer;
         for (QueryNode.CommonTable node : nodes) {
             tables.add(new CommonTable(context, node, scope));
+            tables.getLast().bindDefinition();
             scope = scope.addCommonTable(tables.getLast());
         }
         T result = binding.apply(scope);
@@ -45,7 +46,6 @@ final class QueryBinder {
             tables.forEach(CommonTable::restart);
             result = binding.apply(scope);
         }
-        tables.forEach(CommonTable::bindDefinition);
         return result;
     }
 

@@ -75,11 +75,15 @@ final class SelectBinder {
         }
         relation = windows.attachWindows(
                 relation, Relations.concat(outputs, Relations.concat(AggregateCall.getSortKeys(order), distinctKeys)));
-        relation = deferred.attachColumns(deferred.attachSetFunctions(relation), AggregateCall.getSortKeys(order));
+        if (!expandsAfterDistinctOn()) {
+            relation = deferred.attachSetFunctions(relation, deferred.listSetFunctions());
+        }
+        relation = deferred.attachColumns(relation, AggregateCall.getSortKeys(order));
         if (select.distinct()) {
             applyDistinct();
         } else if (!distinctKeys.isEmpty()) {
             applyDistinctOn();
+            relation = deferred.attachSetFunctions(relation, deferred.listSetFunctions());
         }
         BoundQuery limited = limiter.apply(new BoundQuery(relation, list.names(), outputs, order, list.origins()));
         Relation rows = deferred.hasPendingRowNumber()
@@ -112,6 +116,14 @@ final class SelectBinder {
         relation = deferred.applyFilter(grouping.buildRelation(), groupFilter);
     }
 
+    /** With ORDER BY, PostgreSQL evaluates set-returning functions only for the rows that DISTINCT ON keeps, unless a key reads one. */
+    private boolean expandsAfterDistinctOn() {
+        return !distinctKeys.isEmpty()
+                && !order.isEmpty()
+                && deferred.findSetFunctions(Relations.concat(AggregateCall.getSortKeys(order), distinctKeys))
+                        .isEmpty();
+    }
+
     private void applyDistinct() {
         List<Expression> keys = Relations.mapAll(outputs, context::resolveUnknown);
         Projection projection = context.getPlanning().materialize(deferred.attachColumns(relation, keys), keys);
@@ -140,6 +152,7 @@ final class SelectBinder {
         Projection groups =
                 context.getPlanning().materialize(deferred.attachColumns(input.relation(), distinctKeys), distinctKeys);
         BitSet readIds = ColumnSets.collectIds(outputs);
+        deferred.listSetFunctions().forEach(call -> readIds.or(ColumnSets.collectIds(call.arguments())));
         // The selected columns break ties, so the choice does not depend on which of them an enclosing query reads.
         List<Column> selected = Relations.getOutputs(groups.relation()).stream()
                 .filter(column -> readIds.get(column.index()))

@@ -108,8 +108,9 @@ final class SubqueryBinder {
      * EXISTS. In a WHERE clause the second one simplifies away for IN, and for NOT IN if no operand can be NULL.
      */
     Expression bindQuantified(ExpressionNode.Quantified node, QueryNode query) {
-        List<Expression> left = Relations.mapAll(binder.bindElements(node.left()), deferred::addComputed);
+        // As in PostgreSQL, the subquery types a parameter before the left operand does.
         Projection subquery = bindQuery(query).materialize(context);
+        List<Expression> left = Relations.mapAll(binder.bindElements(node.left()), deferred::addComputed);
         BitSet notNullIds = RelationProperties.findNotNullColumns(subquery.relation());
         boolean isRightNullable = subquery.columns().stream().anyMatch(column -> !notNullIds.get(column.index()));
         if (left.size() != subquery.columns().size()) {

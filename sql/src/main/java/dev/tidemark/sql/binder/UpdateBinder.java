@@ -55,6 +55,7 @@ final class UpdateBinder {
     }
 
     BoundWrite bindUpdate(List<DataStatement.Assignment> assignments) {
+        target.inferReturningTypes(scan.columns(), others.fields());
         Map<Integer, Expression> assigned =
                 target.bindAssignments(assignments, target.createBinder("UPDATE", fields, getRowIdentity()));
         Projection newRow = target.computeRow(

@@ -5,6 +5,8 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.Predicates;
+import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.List;
 import java.util.Set;
@@ -35,11 +37,23 @@ final class WholeRows {
                 .toList();
     }
 
-    /** Returns the columns of a whole row or of a row constructor, or else the single value. */
-    List<Expression> bindFields(ExpressionNode node) {
-        return findFields(node, true) instanceof List<Scope.Field> fields
+    /** A whole row or a record IS NULL if all its fields are, and IS NOT NULL if none is. A nested record counts as one value. */
+    Expression bindNullTest(ExpressionNode.IsNull test) {
+        List<Scope.Field> fields = findFields(test.operand(), true);
+        List<Expression> values = fields != null
                 ? fields.stream().<Expression>map(Scope.Field::column).toList()
-                : binder.bindElements(node);
+                : binder.bindElements(test.operand());
+        if (fields == null
+                && !(test.operand() instanceof ExpressionNode.RowConstructor)
+                && values.getFirst().type().equals(SqlType.RECORD)) {
+            Expression fieldTest = binder.getContext()
+                    .getFunctions()
+                    .resolveFunction(test.negated() ? "$has_no_nulls" : "$has_only_nulls", values);
+            return new Expression.Coalesce(
+                    List.of(fieldTest, test.negated() ? Expressions.FALSE : Expressions.TRUE), SqlType.BOOLEAN);
+        }
+        return Expressions.combineConjuncts(Relations.mapAll(
+                values, value -> test.negated() ? Predicates.createIsNotNull(value) : new Expression.IsNull(value)));
     }
 
     private @Nullable List<Scope.Field> findFields(ExpressionNode node, boolean readsColumns) {
@@ -60,10 +74,12 @@ final class WholeRows {
                 .resolveFunction(isJsonb ? "jsonb_build_object" : "$json_row", members);
     }
 
-    private static Expression selectIfPresent(List<Scope.Field> fields, Expression value) {
+    private Expression selectIfPresent(List<Scope.Field> fields, Expression value) {
         return fields.getFirst().presence() instanceof Column presence
                 ? new Expression.Case(
-                        List.of(new Expression.IsNull(presence)), List.of(new Constant(null, value.type())), value)
+                        List.of(new Expression.IsNull(binder.getContext().noteReference(presence))),
+                        List.of(new Constant(null, value.type())),
+                        value)
                 : value;
     }
 }

@@ -21,11 +21,13 @@ import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,14 +113,14 @@ final class WriteTarget {
 
     /** Returns the new value of each assigned column, by position. */
     Map<Integer, Expression> bindAssignments(List<DataStatement.Assignment> assignments, ExpressionBinder binder) {
-        Map<Integer, Expression> values = new TreeMap<>();
+        Map<Integer, Supplier<Expression>> conversions = new LinkedHashMap<>();
         for (DataStatement.Assignment assignment : assignments) {
             List<Integer> positions = assignment.columnNames().stream()
                     .map(name -> RelationNames.getColumn(table, name))
                     .toList();
-            List<Expression> assigned = bindAssignedValues(assignment, positions, binder);
+            List<Supplier<Expression>> assigned = bindAssignedValues(assignment, positions, binder);
             for (int index = 0; index < positions.size(); index++) {
-                if (values.put(positions.get(index), assigned.get(index)) != null) {
+                if (conversions.put(positions.get(index), assigned.get(index)) != null) {
                     throw new SqlException(
                             SqlState.SYNTAX_ERROR,
                             "multiple assignments to same column \""
@@ -126,15 +128,19 @@ final class WriteTarget {
                 }
             }
         }
+        // As in PostgreSQL, casts in all values type a parameter before the columns do.
+        Map<Integer, Expression> values = new TreeMap<>();
+        conversions.forEach((position, conversion) -> values.put(position, conversion.get()));
         return values;
     }
 
-    private List<Expression> bindAssignedValues(
+    /** Returns the conversion of each value to the type of its column. */
+    private List<Supplier<Expression>> bindAssignedValues(
             DataStatement.Assignment assignment, List<Integer> positions, ExpressionBinder binder) {
         if (assignment.isRow() && assignment.value() instanceof ExpressionNode.Subquery subquery) {
             List<Expression> row = checkValueCount(binder.bindRow(subquery), positions);
             return IntStream.range(0, row.size())
-                    .mapToObj(index -> convertAssignedValue(positions.get(index), row.get(index)))
+                    .mapToObj(index -> createConversion(positions.get(index), row.get(index)))
                     .toList();
         }
         List<ExpressionNode> nodes = checkValueCount(
@@ -143,9 +149,9 @@ final class WriteTarget {
                         : List.of(assignment.value()),
                 positions);
         return IntStream.range(0, nodes.size())
-                .mapToObj(index -> nodes.get(index) instanceof ExpressionNode.Default
-                        ? createDefault(positions.get(index), binder)
-                        : convertAssignedValue(positions.get(index), binder.bind(nodes.get(index))))
+                .<Supplier<Expression>>mapToObj(index -> nodes.get(index) instanceof ExpressionNode.Default
+                        ? () -> createDefault(positions.get(index), binder)
+                        : createConversion(positions.get(index), binder.bind(nodes.get(index))))
                 .toList();
     }
 
@@ -156,13 +162,13 @@ final class WriteTarget {
         return values;
     }
 
-    private Expression convertAssignedValue(int position, Expression value) {
+    private Supplier<Expression> createConversion(int position, Expression value) {
         ColumnDefinition column = table.columns().get(position);
         if (column.generatedAlways()) {
             throw new SqlException(
                     SqlState.GENERATED_ALWAYS, "column \"" + column.name() + "\" can only be updated to DEFAULT");
         }
-        return context.castForColumn(value, column);
+        return () -> context.castForColumn(value, column);
     }
 
     /** Returns {@code relation} with a column for each of {@code values}. */
@@ -224,16 +230,12 @@ final class WriteTarget {
                         table.columns().stream()
                                 .map(column -> new Constant(null, column.type()))
                                 .toList());
-        List<Scope.Field> fields = Relations.concat(
-                createFields(
-                        Objects.requireNonNull(newRow != null ? newRow : oldRow).columns()),
-                otherFields);
-        addVersionFields("old", oldRow == null ? nulls.columns() : oldRow.columns(), fields);
-        addVersionFields("new", newRow == null ? nulls.columns() : newRow.columns(), fields);
-        SelectList list = SelectList.bindItems(
-                node.returning(),
-                new ExpressionBinder(
-                        context, outer.createChild(fields), Clause.createRowClause("RETURNING", deferred)));
+        SelectList list = bindReturning(
+                Objects.requireNonNull(newRow != null ? newRow : oldRow).columns(),
+                oldRow == null ? nulls.columns() : oldRow.columns(),
+                newRow == null ? nulls.columns() : newRow.columns(),
+                otherFields,
+                deferred);
         List<Expression> values = Relations.mapAll(list.outputs(), context::resolveUnknown);
         List<SortKey> order = new ArrayList<>();
         ordered.order()
@@ -248,6 +250,28 @@ final class WriteTarget {
                                 Relations.concat(values, AggregateCall.getSortKeys(ordered.order()))))),
                 Binder.describeColumns(list.names(), values, list.origins()),
                 order);
+    }
+
+    /** Binds RETURNING over {@code row} only for the types of its parameters, which PostgreSQL infers before those of an UPDATE's SET clause. */
+    void inferReturningTypes(List<Column> row, List<Scope.Field> otherFields) {
+        if (hasReturningClause() && context.hasUntypedParameters()) {
+            bindReturning(row, row, row, otherFields, new DeferredColumns(context));
+        }
+    }
+
+    private SelectList bindReturning(
+            List<Column> row,
+            List<Column> oldRow,
+            List<Column> newRow,
+            List<Scope.Field> otherFields,
+            DeferredColumns subqueries) {
+        List<Scope.Field> fields = Relations.concat(createFields(row), otherFields);
+        addVersionFields("old", oldRow, fields);
+        addVersionFields("new", newRow, fields);
+        return SelectList.bindItems(
+                node.returning(),
+                new ExpressionBinder(
+                        context, outer.createChild(fields), Clause.createRowClause("RETURNING", subqueries)));
     }
 
     /** Adds {@code row} as the relation {@code name}, unless one of {@code fields} has taken that name. Only an absent row has no primary key. */

@@ -29,6 +29,10 @@ final class LineParser {
     private final ZoneId zone;
     private final boolean isCsv;
     private final boolean isUtf8;
+
+    /** Whether a field keeps its escapes until it is converted to UTF-8, because a numeric escape is a byte of that encoding. */
+    private final boolean hasEncodedEscapes;
+
     private final byte[] nullBytes;
     private final boolean[] forcesNotNull;
     private final boolean[] forcesNull;
@@ -48,6 +52,7 @@ final class LineParser {
         this.zone = zone;
         isCsv = options.format() == CopyOptions.Format.CSV;
         isUtf8 = options.encoding().equals(StandardCharsets.UTF_8);
+        hasEncodedEscapes = !isCsv && !isUtf8;
         nullBytes = options.nullText().getBytes(options.encoding());
         forcesNotNull = CopyOptions.selectColumns(options.forceNotNull(), location.getColumnNames());
         forcesNull = CopyOptions.selectColumns(options.forceNull(), location.getColumnNames());
@@ -114,14 +119,23 @@ final class LineParser {
             fieldLength = index - start;
             position = index;
         } else {
-            if (unescaped.length < end - start) {
-                unescaped = new byte[2 * (end - start)];
+            unescapeField(line, end);
+            if (hasEncodedEscapes) {
+                fieldBytes = line;
+                fieldStart = start;
+                fieldLength = position - start;
             }
-            fieldBytes = unescaped;
-            fieldStart = 0;
-            fieldLength = isCsv ? removeQuotes(line, end) : removeEscapes(line, end);
         }
         return isNullText(line, start, position++ - start);
+    }
+
+    private void unescapeField(byte[] line, int end) {
+        if (unescaped.length < end - position) {
+            unescaped = new byte[2 * (end - position)];
+        }
+        fieldBytes = unescaped;
+        fieldStart = 0;
+        fieldLength = isCsv ? removeQuotes(line, end) : removeEscapes(line, end);
     }
 
     private boolean isNullText(byte[] bytes, int start, int length) {
@@ -196,7 +210,14 @@ final class LineParser {
                     .decode(ByteBuffer.wrap(fieldBytes, fieldStart, fieldLength))
                     .toString()
                     .getBytes(StandardCharsets.UTF_8);
-            return ValueFormats.parseText(utf8, 0, utf8.length, type, zone);
+            if (!hasEncodedEscapes) {
+                return ValueFormats.parseText(utf8, 0, utf8.length, type, zone);
+            }
+            int nextPosition = position;
+            position = 0;
+            unescapeField(utf8, utf8.length);
+            position = nextPosition;
+            return ValueFormats.parseText(fieldBytes, fieldStart, fieldLength, type, zone);
         } catch (CharacterCodingException e) {
             throw location.addColumn(
                     SqlError.of(
@@ -213,7 +234,13 @@ final class LineParser {
                         null);
             }
             throw location.addColumn(
-                    e.getError(), column, new String(fieldBytes, fieldStart, fieldLength, options.encoding()));
+                    e.getError(),
+                    column,
+                    new String(
+                            fieldBytes,
+                            fieldStart,
+                            fieldLength,
+                            hasEncodedEscapes ? StandardCharsets.UTF_8 : options.encoding()));
         }
     }
 

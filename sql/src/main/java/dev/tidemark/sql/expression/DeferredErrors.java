@@ -64,9 +64,13 @@ public final class DeferredErrors {
         };
     }
 
+    /** The result is NULL for a NULL {@code encodedError}, which constant folding evaluates in a branch that no row takes. */
     static Evaluator compileRaise(Evaluator encodedError) {
         return (row, context) -> {
-            throw decodeError(encodedError.evaluate(row, context)).toException();
+            if (encodedError.evaluate(row, context) instanceof Bytes error) {
+                throw decodeError(error).toException();
+            }
+            return null;
         };
     }
 }

@@ -179,7 +179,14 @@ public final class Casts {
                     (value, zone) -> Texts.splitPadding(ValueFormats.formatText(value, elementType, zone)), source);
         }
         Converter converter = Objects.requireNonNull(findRule(source, target)).converter();
-        if (hasOwnPadding(source) && (!source.isArray() || target.isArray())) {
+        if (source.kind() == TypeKind.BPCHAR
+                && (!source.isArray() || target.isArray())
+                && CastRules.findRule(TypeKind.BPCHAR, target.kind()) == null) {
+            // The target parses the text format, which has the padding.
+            SqlType elementType = source.toElementType();
+            converter = adaptToType((value, zone) -> ValueFormats.formatText(value, elementType, zone), source)
+                    .andThen(converter);
+        } else if (hasOwnPadding(source) && (!source.isArray() || target.isArray())) {
             converter = adaptToType(STRIP_PADDING, source).andThen(converter);
         }
         return hasOwnPadding(target) && !keepsPadding

@@ -47,10 +47,16 @@ final class DateTimeFunctions {
         registry.define("isfinite(date):bool", (Long day) -> !DateTimes.isInfinite(day));
         registry.define("age(timestamptz,$now,$zone):interval", (Long instant, Long now, String zoneName) -> {
             ZoneId zone = TimeZones.getZone(zoneName);
-            return Intervals.computeAge(
-                    DateTimes.toTimestamp(DateTimes.toDate(DateTimes.toLocal(now, zone)), 0),
-                    DateTimes.toLocal(instant, zone));
+            return computeAgeAtMidnight(DateTimes.toLocal(instant, zone), now, zone);
         });
+        registry.define(
+                "age(timestamp,$now,$zone):interval",
+                (Long local, Long now, String zoneName) ->
+                        computeAgeAtMidnight(local, now, TimeZones.getZone(zoneName)));
+    }
+
+    private static Interval computeAgeAtMidnight(long local, long now, ZoneId zone) {
+        return Intervals.computeAge(DateTimes.toTimestamp(DateTimes.toDate(DateTimes.toLocal(now, zone)), 0), local);
     }
 
     /** Returns the zone that the argument at {@code nameIndex} names for the timestamp at index 1. */
@@ -181,8 +187,8 @@ final class DateTimeFunctions {
                 "make_interval(int4%s):interval",
                 List.of("int4", "int4", "int4", "int4", "int4", "float8"), arguments -> {
                     long minutes = arguments.getOrDefault(4, 0L) * 60 + arguments.getOrDefault(5, 0L);
-                    long micros = LongMath.saturatedAdd(
-                            minutes * DateTimes.MICROS_PER_MINUTE, convertSeconds(arguments.getOrDefault(6, 0.0)));
+                    Interval seconds = Intervals.createInterval(0, 0, convertSeconds(arguments.getOrDefault(6, 0.0)));
+                    long micros = LongMath.saturatedAdd(minutes * DateTimes.MICROS_PER_MINUTE, seconds.micros());
                     return Intervals.createInterval(
                             arguments.getLong(0) * Intervals.MONTHS_PER_YEAR + arguments.getOrDefault(1, 0L),
                             arguments.getOrDefault(2, 0L) * 7 + arguments.getOrDefault(3, 0L),

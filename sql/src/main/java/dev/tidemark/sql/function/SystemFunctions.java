@@ -5,6 +5,8 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.value.TypeNames;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,12 @@ final class SystemFunctions {
 
     static void defineAll(FunctionRegistry registry) {
         registry.define("$greatest(record):any", (Row operands) -> selectExtreme(operands, 1));
+        registry.define(
+                "$has_only_nulls(record):bool",
+                (Row fields) -> Arrays.stream(fields.getValues()).allMatch(Objects::isNull));
+        registry.define(
+                "$has_no_nulls(record):bool",
+                (Row fields) -> Arrays.stream(fields.getValues()).noneMatch(Objects::isNull));
         registry.define("$least(record):any", (Row operands) -> selectExtreme(operands, -1));
         registry.defineNullable(
                 NULL_IF + ":any",

@@ -84,12 +84,33 @@ public final class RowOrders {
 
     /** Returns whether the operators yield the rows in order in every evaluation, because the rows are constant and need no sort. */
     public static boolean arrivesInOrder(Relation relation) {
-        return getKind(relation) != Kind.SORTED && !RelationProperties.dependsOnTables(relation);
+        return !needsSort(relation) && !RelationProperties.dependsOnTables(relation);
+    }
+
+    /** Returns whether the rows have an order that even the first evaluation of the operators may not yield. */
+    private static boolean needsSort(Relation relation) {
+        Kind kind = getKind(relation);
+        return kind == Kind.SORTED
+                || (kind == Kind.STREAMED && Relations.containsNode(relation, RowOrders::mayLoseOrder));
+    }
+
+    /** The optimizer may swap the inputs of a join, and a join that spills sorts its left rows by key. */
+    private static boolean mayLoseOrder(Relation operator) {
+        return operator instanceof Relation.Join join
+                && getKind(join) != Kind.UNSPECIFIED
+                && !isConstantRow(join.right())
+                && !(join.kind() == JoinKind.INNER && isConstantRow(join.left()));
+    }
+
+    private static boolean isConstantRow(Relation relation) {
+        return relation instanceof Relation.Extend extend
+                ? isConstantRow(extend.input())
+                : relation instanceof Relation.Values values && values.rows().size() == 1;
     }
 
     /** Returns {@code relation} in a form whose first evaluation yields the rows in their order. */
     public Relation sortRows(Relation relation) {
-        return getKind(relation) == Kind.SORTED ? addSort(deriveOrder(relation)) : relation;
+        return needsSort(relation) ? addSort(deriveOrder(relation)) : relation;
     }
 
     /** As {@link #sortRows}, and also sorts if later changes of tables may arrive out of order. That sort has no ties, so all numberings of the rows agree. */

@@ -254,7 +254,8 @@ final class DefinitionBuilder {
                     && !item.operatorClass.getText().matches("(?i)(text|varchar|bpchar)_(pattern_)?ops")) {
                 throw SqlException.createUnsupported("operator class \"" + item.operatorClass.getText() + "\"");
             }
-            if (!(expressions.buildExpression(item.expression()) instanceof ExpressionNode.ColumnReference column)) {
+            if (!(removeCollation(expressions.buildExpression(item.expression()))
+                    instanceof ExpressionNode.ColumnReference column)) {
                 throw SqlException.createUnsupported("an index on an expression");
             }
             columnNames.add(column.name());
@@ -300,10 +301,14 @@ final class DefinitionBuilder {
         };
     }
 
+    private static @Nullable ExpressionNode removeCollation(@Nullable ExpressionNode node) {
+        return node instanceof ExpressionNode.Collate collate ? collate.operand() : node;
+    }
+
     private Definition.Alteration buildSetType(SqlParser.SetTypeContext context) {
         String name = Tokens.getName(context.identifier());
         SqlType type = TypeBuilder.buildType(context.typeName());
-        ExpressionNode value = expressions.buildOptional(context.expression());
+        ExpressionNode value = removeCollation(expressions.buildOptional(context.expression()));
         ExpressionNode source =
                 value instanceof ExpressionNode.Cast cast && cast.type().equals(type) ? cast.operand() : value;
         if (source != null

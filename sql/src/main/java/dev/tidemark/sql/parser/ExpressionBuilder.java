@@ -240,7 +240,7 @@ final class ExpressionBuilder {
                         buildOptional(choice.otherwise));
             case CollateContext collate -> {
                 Collations.checkCollation(collate);
-                yield buildOperand(collate.operand());
+                yield new ExpressionNode.Collate(buildOperand(collate.operand()));
             }
             default -> buildKeywordCall(context);
         };

@@ -1,7 +1,9 @@
 package dev.tidemark.sql.parser;
 
+import com.google.common.base.Ascii;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -54,7 +56,7 @@ public final class LiteralNormalizer {
 
     private static @Nullable Normalized replaceLiterals(List<Token> tokens) {
         BitSet replaceable = findReplaceableLiterals(tokens);
-        if (replaceable.isEmpty() || replaceable.cardinality() > MAX_LITERAL_COUNT) {
+        if (replaceable.isEmpty() || replaceable.cardinality() > MAX_LITERAL_COUNT || mayGroupByRepeatedCall(tokens)) {
             return null;
         }
         StringBuilder text = new StringBuilder();
@@ -89,6 +91,15 @@ public final class LiteralNormalizer {
         }
         return new Normalized(
                 Tokens.getSourceText(tokens.getFirst(), tokens.getLast()), text.toString(), types, values);
+    }
+
+    /** A copy of a set-returning call that is a group key stands for that key. With other parameters it would multiply the groups. */
+    private static boolean mayGroupByRepeatedCall(List<Token> tokens) {
+        return tokens.stream().anyMatch(token -> token.getType() == SqlLexer.GROUP)
+                && tokens.stream()
+                                .filter(token -> Functions.isSetReturning(Ascii.toLowerCase(token.getText())))
+                                .count()
+                        > 1;
     }
 
     /** Returns the indexes of the tokens to replace. */

@@ -66,5 +66,5 @@ public sealed interface Action {
     record Session(SessionCommand command) implements Action {}
 
     /** The text, text and boolean arguments of one {@code set_config} call. */
-    record SettingChange(Expression name, Expression value, Expression local) {}
+    record SettingChange(int columnIndex, Expression name, Expression value, Expression local) {}
 }

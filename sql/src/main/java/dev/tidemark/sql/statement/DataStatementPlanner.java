@@ -140,6 +140,7 @@ final class DataStatementPlanner {
                     && call.arguments().size() == 3) {
                 List<ExpressionNode> arguments = call.arguments();
                 changes.add(new Action.SettingChange(
+                        items.size(),
                         binder.bindScalar(arguments.get(0), SqlType.TEXT, "set_config"),
                         binder.bindRepeatableText(arguments.get(1), "set_config"),
                         binder.bindScalar(arguments.get(2), SqlType.BOOLEAN, "set_config")));

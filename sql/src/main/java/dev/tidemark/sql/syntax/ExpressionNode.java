@@ -57,6 +57,9 @@ public sealed interface ExpressionNode {
 
     record Cast(ExpressionNode operand, SqlType type) implements ExpressionNode {}
 
+    /** A COLLATE clause. It changes no value, but makes a name or number in a sort or group key an expression over the input. */
+    record Collate(ExpressionNode operand) implements ExpressionNode {}
+
     record Case(
             @Nullable ExpressionNode subject,
             List<ExpressionNode> conditions,

@@ -43,6 +43,7 @@ class BinderTest {
         assertThat(statement.columns()).containsExactly(new ResultColumn("set_config", SqlType.TEXT));
         assertThat(((Action.Query) statement.action()).settingChanges())
                 .containsExactly(new Action.SettingChange(
+                        0,
                         new Constant("tidemark.request_id", SqlType.TEXT),
                         new Parameter(0, SqlType.TEXT),
                         Expressions.FALSE));

@@ -93,6 +93,13 @@ class CopyReaderTest {
     }
 
     @Test
+    void numericEscapesAreUtf8BytesInEveryFileEncoding() {
+        byte[] latin1 = "é\\303\\251\\xc3\\xbc\\é\\t\t\\061\n".getBytes(StandardCharsets.ISO_8859_1);
+        assertThat(readRows(CopyOptions.parseOptions(Map.of("encoding", List.of("LATIN1"))), latin1, 2))
+                .containsExactly(Row.of("ééüé\t", 1L));
+    }
+
+    @Test
     void unterminatedQuoteStopsAtTheRowLimit() {
         byte[] input = ("\"" + "a".repeat(BufferingCopyReader.MAX_INPUT_ROW_BYTES)).getBytes(StandardCharsets.UTF_8);
         assertThat(readError(input).state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);

@@ -22,7 +22,9 @@ class LockingClauseTest extends ProtocolFixture {
                             session.runQuery(
                                     "CREATE TABLE keyless (id bigint); INSERT INTO keyless VALUES (0), (1);"
                                             + "CREATE TABLE wide (id int PRIMARY KEY); INSERT INTO wide SELECT generate_series(1, 20000);"
-                                            + "CREATE TABLE claims (id bigint); CREATE VIEW open_rows AS SELECT id FROM t WHERE v >= 0"))
+                                            + "CREATE TABLE claims (id bigint); CREATE VIEW open_rows AS SELECT id FROM t WHERE v >= 0;"
+                                            + "CREATE MATERIALIZED VIEW stored_counts AS SELECT v, count(*) FROM t GROUP BY v;"
+                                            + "CREATE MATERIALIZED VIEW stored_pairs AS SELECT id, sum(v) FROM t JOIN keyless USING (id) GROUP BY id"))
                     .doesNotContain("E(");
         }
     }
@@ -56,6 +58,9 @@ class LockingClauseTest extends ProtocolFixture {
             (SELECT id FROM t WHERE id = 1) FOR UPDATE        | SELECT FROM t WHERE id = 1 FOR UPDATE          | true
             SELECT (SELECT v FROM t WHERE t.id = k.id FOR UPDATE) FROM keyless k | SELECT FROM t WHERE id = 1 FOR UPDATE | true
             SELECT FROM t WHERE id = 1 FOR UPDATE             | SELECT max(v) FROM t FOR UPDATE                | true
+            SELECT FROM stored_counts FOR UPDATE              | SELECT FROM t WHERE id = 1 FOR UPDATE          | true
+            SELECT FROM stored_counts FOR UPDATE              | SELECT FROM keyless FOR UPDATE                 | false
+            SELECT FROM t JOIN stored_pairs USING (id) FOR UPDATE      | SELECT FROM keyless FOR UPDATE        | true
             SELECT count(*) FROM (SELECT FROM wide FOR UPDATE) s | SELECT FROM wide WHERE id = 19999 FOR UPDATE | true
             """)
     void secondLockerOfRowAborts(String first, String second, boolean conflicts) {

@@ -26,11 +26,13 @@ final class EvaluationGenerator {
                         "alignment",
                         "equal values",
                         "full join",
+                        "select list",
                         mayBeVolatile ? "volatile" : "order")) {
                     case "order" -> generateOrderTest(outer, depth);
                     case "alignment" -> generateAlignmentTest(outer, depth);
                     case "equal values" -> generateEqualValuesTest(outer, depth);
                     case "full join" -> generateFullJoinTest(outer, depth, mayBeVolatile);
+                    case "select list" -> generateSelectListTest(outer, depth);
                     default -> generateVolatileTest(outer, depth);
                 }
                 + ")::int";
@@ -159,6 +161,23 @@ final class EvaluationGenerator {
                         "SELECT count(b.id) FROM (%s) a FULL JOIN %s b USING (id)",
                         "SELECT count(b.id) FROM %2$s b FULL JOIN (%1$s) a USING (id)")
                 .formatted(keys, queries.chooseFrom(WriteGenerator.TABLE_NAMES));
+    }
+
+    /** Reveals at which step set-returning functions are evaluated, and how records and merged columns of a subquery compare. */
+    private String generateSelectListTest(Scope outer, int depth) {
+        Source source = queries.generateFrom(outer, depth);
+        String rows = "(SELECT %s::int %% 4 AS a, %s::int %% 4 AS b FROM %s%s)"
+                .formatted(
+                        queries.chooseFrom(source.scope().integers()),
+                        queries.chooseFrom(source.scope().integers()),
+                        source.text(),
+                        queries.generateWhere(source.scope(), outer, depth));
+        return queries.choose(
+                        "SELECT sum(v) % 8 FROM (SELECT DISTINCT ON (a) generate_series(a, b) v FROM <rows> q ORDER BY a, b DESC) r",
+                        "SELECT sum(v * w * n) % 8 FROM (SELECT generate_series(1, a) v, generate_series(1, b) w, count(*) n FROM <rows> q GROUP BY 1, 2) r",
+                        "SELECT sum((p IS NULL)::int + 2 * (p IS NOT NULL)::int) % 8 FROM (SELECT (a, nullif(b, 1)) p FROM <rows> q) r",
+                        "SELECT count(*) % 8 FROM (SELECT a / 10.0 AS k FROM <rows> q) r JOIN (VALUES (0.1::real), (0)) s (k) USING (k)")
+                .replace("<rows>", rows);
     }
 
     /** Counts the evaluations of a volatile function, whose values never repeat. */

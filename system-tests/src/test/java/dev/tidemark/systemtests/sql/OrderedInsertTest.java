@@ -95,6 +95,37 @@ class OrderedInsertTest extends ThreeNodeFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", " WHERE excluded.rank = 0"})
+    void constantUpsertReturnsItsRowsInOrderWhileOneOfThemChanges(String condition) throws Exception {
+        AtomicBoolean isDone = new AtomicBoolean();
+        try (Connection reader = cluster.connect(1);
+                Connection writer = cluster.connect(2);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            createTables(reader, 9_000);
+            Future<?> writes = executor.submit(() -> {
+                while (!isDone.get()) {
+                    Queries.executeAll(writer, "UPDATE ordered_source SET rank = rank + 1 WHERE id = 3");
+                }
+                return null;
+            });
+            try {
+                for (int round = 0; round < 3; round++) {
+                    List<List<String>> returned = Queries.listRows(
+                            reader,
+                            "INSERT INTO ordered_source AS s SELECT generate_series(1, 9000), 0"
+                                    + " ON CONFLICT (id) DO UPDATE SET rank = s.rank + 1" + condition
+                                    + " RETURNING id, rank");
+
+                    assertThat(listColumn(returned, 0)).hasSize(9_000).isSorted();
+                }
+            } finally {
+                isDone.set(true);
+            }
+            writes.get();
+        }
+    }
+
     private static void createTables(Connection connection, int rowCount) throws SQLException {
         Queries.executeAll(
                 connection,

@@ -26,7 +26,11 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "padding.sql, true",
         "expressions.sql, false",
         "subquery-errors.sql, false",
-        "evaluation.sql, false"
+        "evaluation.sql, false",
+        "parameter-types.sql, true",
+        "select-lists.sql, false",
+        "select-lists.sql, true",
+        "source-rows.sql, false"
     })
     void agreesWithPostgres(String scriptName, boolean usesSimpleQueries) throws IOException, SQLException {
         SoftAssertions differences = new SoftAssertions();

@@ -36,6 +36,7 @@ final class WriteGenerator {
                 "values",
                 "select",
                 "upsert",
+                "filtered upsert",
                 "update",
                 "update",
                 "update from",
@@ -59,6 +60,10 @@ final class WriteGenerator {
                                 queries.generateTotalOrder(),
                                 queries.choose(2, 3, 9),
                                 generateConflictClause(table, scope));
+            // The rows that the condition removes may violate constraints.
+            case "filtered upsert" ->
+                "INSERT INTO %s SELECT id, id, y, s FROM keyed WHERE %s ON CONFLICT DO NOTHING"
+                        .formatted(target, queries.choose("id IN (SELECT id FROM keyed WHERE y <> 6)", "abs(y) <> 6"));
             case "update" ->
                 "UPDATE " + target + generateAssignments(table, scope, 1)
                         + queries.generateWhere(scope, QueryGenerator.Scope.EMPTY, 2);

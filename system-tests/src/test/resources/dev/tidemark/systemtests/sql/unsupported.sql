@@ -211,3 +211,4 @@ ALTER TABLE read_whole RENAME TO renamed
 SELECT regexp_match('ab', '(?:(a)|b)+')
 SELECT regexp_replace('abb', '((a)?b){2}', '[\2]')
 CREATE VIEW locking AS SELECT * FROM t FOR UPDATE
+SELECT set_config('app.dock', '1', true), (SELECT max(s) || current_setting('app.dock', true) FROM t)
