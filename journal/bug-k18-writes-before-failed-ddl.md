@@ -22,3 +22,4 @@ valid for the catalog, because refusing it would break scripts that load and the
 ## Test
 
 `WritesBeforeDdlTest`, and `RandomPipelineTest`.
+`KnownTransactionIssuesTest.largeBlindWriteRollsBackWithTheFailedDdlAfterIt` is expected to fail.

@@ -24,3 +24,4 @@ nothing behind, and still pass for new ones: no stored data tells the two apart,
 ## Test
 
 `OutcomeRetentionTest`.
+`KnownUpgradeIssuesTest.idThatAnEarlierReleaseHasPurgedIsNotReportedAsUncommitted` is expected to fail.

@@ -19,3 +19,4 @@ nor know that it should say `unknown`. Request ids do work there.
 ## Test
 
 `TransactionRulesTest.listsOutcomesOfSessionAndFencesIt`.
+`KnownTransactionIssuesTest.sessionOutcomesOmitTheCommitsOfAnotherClientOfThePool` is expected to fail.

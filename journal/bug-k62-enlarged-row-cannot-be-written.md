@@ -7,3 +7,4 @@ Found by the independent tester of commit, a model.
 - **Fix.** It applies to new rows, and only if they are larger than the row that they replace.
 - **Cost.** None known.
 - **Test.** `TransactionScenarioTest.rowThatAddedColumnHasEnlargedCanBeUpdatedAndDeleted`.
+- **Open.** A restore inserts such a row as a new one, and fails. `KnownRestoreIssuesTest.restoresARowThatAnAddedColumnHasEnlarged` is expected to fail.

@@ -10,3 +10,4 @@
 expression that uses the text of such a group is still refused, because the old result could differ from PostgreSQL's.
 
 **Tests.** `UpgradedDefinitionsTest`; `FailingRowTest.constraintThatOnlyTestsForAMatchAcceptsAnyGroups`.
+`KnownUpgradeIssuesTest.constraintThatUsesASkippableGroupAcceptsValidRows` is expected to fail.

@@ -9,11 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A PgBouncer process in transaction mode, whose clients all share one server connection. */
-final class PgBouncer implements AutoCloseable {
+public final class PgBouncer implements AutoCloseable {
     private final int port = UnusedPorts.allocateRange(1);
     private final Process process;
 
-    PgBouncer(int serverPort, Path directory) throws IOException {
+    public PgBouncer(int serverPort, Path directory) throws IOException {
         // PgBouncer refuses to run as root.
         String userSetting = System.getProperty("user.name").equals("root") ? "user = nobody" : "";
         Path configFile = Files.writeString(directory.resolve("pgbouncer.ini"), """
@@ -45,7 +45,7 @@ final class PgBouncer implements AutoCloseable {
         }
     }
 
-    String getJdbcUrl() {
+    public String getJdbcUrl() {
         return AtomicModeFixture.formatUrl(port);
     }
 

@@ -120,7 +120,6 @@ class BackupTest {
     }
 
     static CommandResult runBackupCommand(String command, Path file, TestCluster cluster) throws Exception {
-        return CommandResult.runTidemark(
-                "backup", command, file, "--data-dir", cluster.getLocalCluster().getDirectory());
+        return cluster.runBackupCommand(command, file);
     }
 }

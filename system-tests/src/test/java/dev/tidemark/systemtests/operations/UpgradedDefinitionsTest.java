@@ -1,8 +1,8 @@
 package dev.tidemark.systemtests.operations;
 
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.operations.SampleDatabase.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.nio.file.Path;
@@ -39,11 +39,11 @@ class UpgradedDefinitionsTest {
         assertThat(queryText(connection, "TABLE aisle_columns ORDER BY 1")).isEqualTo("floor integer, id integer");
     }
 
-    /** An open bug, so the inner assertion is expected to fail: release 0.2.0 stored only the rounded value. */
+    /** Release 0.2.0 stored only the rounded value. */
     @Test
-    void expectedFailureDefaultOfAWidenedColumnIsExact() throws SQLException {
+    void defaultOfAWidenedColumnIsExact() throws Exception {
         String rate = queryText(connection, "INSERT INTO tariffs (id) VALUES (1) RETURNING rate");
 
-        assertThatThrownBy(() -> assertThat(rate).isEqualTo("2.75")).isInstanceOf(AssertionError.class);
+        expectFailure("K55", () -> assertThat(rate).isEqualTo("2.75"));
     }
 }

@@ -1,0 +1,153 @@
+package dev.tidemark.systemtests.issues;
+
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.systemtests.clients.PgBouncer;
+import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs of statements, transactions and outcomes. */
+@Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class KnownTransactionIssuesTest extends ThreeNodeFixture {
+    private static final String INCREMENT = "UPDATE trucks SET trips = trips + 1 WHERE id = 1";
+
+    private int leaderId;
+
+    /** Both sessions are in split mode, on a gateway that does not lead the log. */
+    private Connection client;
+
+    private Connection other;
+
+    @BeforeEach
+    void openSessions() throws SQLException {
+        leaderId = cluster.getLeaderId();
+        client = cluster.connect(leaderId % NODE_COUNT + 1);
+        other = cluster.connect(leaderId % NODE_COUNT + 1);
+        executeAll(
+                other,
+                "DROP TABLE IF EXISTS trucks, parcels",
+                "CREATE TABLE trucks (id int PRIMARY KEY, trips int)",
+                "CREATE TABLE parcels (id int PRIMARY KEY, truck_id int)",
+                "INSERT INTO trucks VALUES (1, 0), (2, 4)");
+    }
+
+    @AfterEach
+    void closeSessions() throws SQLException {
+        client.close();
+        other.close();
+    }
+
+    @Test
+    void largeBlindWriteRollsBackWithTheFailedDdlAfterIt() throws Exception {
+        assertThatThrownBy(() -> executeAll(client, formatLoad(510_000) + "; ALTER TABLE parcels ADD CHECK (id > 1)"))
+                .hasFieldOrPropertyWithValue("SQLState", "23514");
+        long rowCount = readLong(other, "SELECT count(*) FROM parcels");
+
+        expectFailure("K18", () -> assertThat(rowCount).isZero());
+    }
+
+    @Test
+    void sessionOutcomesOmitTheCommitsOfAnotherClientOfThePool(@TempDir Path directory) throws Exception {
+        executeAll(other, "CREATE USER dispatch READ WRITE");
+        try (PgBouncer pool = new PgBouncer(cluster.getSqlPort(leaderId % NODE_COUNT + 1), directory);
+                Connection reader = DriverManager.getConnection(pool.getJdbcUrl() + "&prepareThreshold=0");
+                Connection writer = DriverManager.getConnection(pool.getJdbcUrl() + "&prepareThreshold=0")) {
+            String sessionId =
+                    listRows(reader, "SHOW tidemark.session_id").getFirst().getFirst();
+            executeAll(writer, INCREMENT);
+            List<List<String>> statuses =
+                    listRows(other, "SELECT status FROM tidemark.session_outcomes('" + sessionId + "')");
+
+            expectFailure("K33", () -> assertThat(statuses).doesNotContain(List.of("committed")));
+        }
+    }
+
+    /** The cursor may finish on replicas that have not applied the DROP INDEX yet. */
+    @Test
+    void readOnlyCursorOutlivesItsIndex() throws Exception {
+        executeAll(other, "CREATE INDEX parcels_truck ON parcels (truck_id)", formatLoad(300_000));
+        executeAll(
+                client,
+                "BEGIN READ ONLY",
+                "DECLARE cargo CURSOR FOR SELECT id FROM parcels WHERE truck_id = 1",
+                "FETCH 1 FROM cargo");
+        executeAll(other, "DROP INDEX parcels_truck");
+
+        allowFailure("K80", () -> assertSuccess("FETCH ALL FROM cargo"));
+    }
+
+    /** Another node may have become the leader before the kill. */
+    @Test
+    void lockingTransactionSurvivesALeaderChange() throws Exception {
+        executeAll(client, "BEGIN", "SELECT trips FROM trucks WHERE id = 1 FOR UPDATE", formatLoad(1));
+        executeAll(other, "UPDATE trucks SET trips = 5 WHERE id = 2");
+        cluster.killNodes(leaderId);
+        cluster.startStoppedNodes();
+
+        allowFailure("K82", () -> assertSuccess("COMMIT"));
+    }
+
+    @Test
+    void savepointAddsNoConflictToThePipelineOfCommit() throws Exception {
+        executeAll(
+                client,
+                "SET tidemark.pipeline_mode = 'atomic'",
+                "BEGIN",
+                "SELECT trips FROM trucks WHERE id = 2",
+                "SAVEPOINT before_trip");
+        executeAll(other, INCREMENT);
+
+        expectFailure("K82", () -> assertSuccess(INCREMENT + " RETURNING trips; COMMIT"));
+    }
+
+    @Test
+    void caseGuardsACorrelatedSubqueryWithDistinct() throws Exception {
+        executeAll(other, "INSERT INTO parcels VALUES (8, 1), (12, 2)");
+
+        expectFailure("K84", () -> assertSuccess("""
+                SELECT CASE WHEN trips > 0 THEN
+                    (SELECT count(*) FROM (SELECT DISTINCT p.id / trips FROM parcels p WHERE truck_id = t.id) AS ratios) END
+                FROM trucks t"""));
+    }
+
+    /** A leader change would give the expected error for another reason. */
+    @Test
+    void changeOfARowThatASubqueryHasLockedFailsTheCommit() throws Exception {
+        executeAll(other, formatLoad(1));
+        executeAll(
+                client,
+                "BEGIN",
+                "SELECT (SELECT id FROM trucks WHERE id = truck_id FOR UPDATE) FROM parcels",
+                "INSERT INTO parcels VALUES (2, 2)");
+        executeAll(other, INCREMENT);
+
+        allowFailure(
+                "K89",
+                () -> assertThatThrownBy(() -> executeAll(client, "COMMIT"), "COMMIT after a change of the locked row")
+                        .hasFieldOrPropertyWithValue("SQLState", "40001"));
+    }
+
+    private static String formatLoad(int rowCount) {
+        return "INSERT INTO parcels SELECT n, 1 FROM generate_series(1, " + rowCount + ") AS n";
+    }
+
+    private void assertSuccess(String sql) {
+        assertThatCode(() -> executeAll(client, sql)).doesNotThrowAnyException();
+    }
+}

@@ -1,0 +1,5 @@
+/** Shows the open bugs that the README lists. Each test asserts the promised behavior, and is expected to fail. */
+@NullMarked
+package dev.tidemark.systemtests.issues;
+
+import org.jspecify.annotations.NullMarked;
