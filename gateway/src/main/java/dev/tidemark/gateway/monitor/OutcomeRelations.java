@@ -63,10 +63,15 @@ final class OutcomeRelations {
     }
 
     private List<Row> purgeOutcomes(SystemRelations.Request request) {
-        if (request.role() != UserDefinition.Role.ADMINISTRATOR) {
+        if (request.readRole() != UserDefinition.Role.ADMINISTRATOR) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "permission denied: tidemark.purge_outcomes needs an administrator");
+        }
+        if (request.settings().getValues().readOnly()) {
+            throw new SqlException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "cannot execute tidemark.purge_outcomes in a read-only transaction");
         }
         if (!(request.arguments().get(0) instanceof Long time) || time > SessionActivity.getNowMicros()) {
             throw new SqlException(
@@ -77,7 +82,7 @@ final class OutcomeRelations {
     }
 
     private static String getId(SystemRelations.Request request) {
-        if (request.role() == UserDefinition.Role.READ_ONLY) {
+        if (request.readRole() == UserDefinition.Role.READ_ONLY) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "permission denied: an outcome look-up writes a fence, so it needs a read-write user");

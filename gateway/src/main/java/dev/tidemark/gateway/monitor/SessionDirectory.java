@@ -88,13 +88,17 @@ public final class SessionDirectory {
             Endpoint<Q, R> endpoint, Q request, IntPredicate nodeFilter, Cancellation cancellation) {
         Map<Integer, NodeAddress> addresses = new TreeMap<>();
         topology.get().nodes().values().stream()
-                .filter(node -> node.roles().contains(Topology.Role.GATEWAY))
+                // A drained node has no roles, but its gateway serves until the process stops.
+                .filter(node -> node.roles().contains(Topology.Role.GATEWAY)
+                        || node.roles().isEmpty())
                 .forEach(node -> addresses.put(node.id(), node.address()));
         addresses.put(registry.getNodeId(), transport.getLocalAddress());
         List<CompletableFuture<Optional<R>>> responses = addresses.entrySet().stream()
                 .filter(entry -> nodeFilter.test(entry.getKey()))
-                .map(entry -> transport
-                        .call(entry.getValue(), endpoint, request, CALL_TIMEOUT_MILLIS)
+                .map(Map.Entry::getValue)
+                .distinct()
+                .map(address -> transport
+                        .call(address, endpoint, request, CALL_TIMEOUT_MILLIS)
                         .handle((response, _) -> Optional.ofNullable(response)))
                 .toList();
         return responses.stream()

@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The relations that a gateway computes: their definitions for the planner, and their rows. It is immutable once created. */
@@ -32,8 +33,16 @@ public final class SystemRelations {
     private final List<SystemObject> objects = new ArrayList<>();
     private final Map<String, Function<Request, List<Row>>> readers = new HashMap<>();
 
-    /** One read of a relation by a session. */
-    public record Request(Row arguments, SessionActivity activity, UserDefinition.Role role, SessionSettings settings) {
+    /** One read of a relation by a session. {@code roleReader} asks the log leader for the latest catalog. */
+    public record Request(
+            Row arguments,
+            SessionActivity activity,
+            Supplier<UserDefinition.Role> roleReader,
+            SessionSettings settings) {
+        UserDefinition.Role readRole() {
+            return roleReader.get();
+        }
+
         String getTextArgument() {
             if (!(arguments.get(0) instanceof String text)) {
                 throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "the argument must not be null");
@@ -44,7 +53,7 @@ public final class SystemRelations {
         /** Returns the only user whose sessions the reader may see and interrupt, or null for all. */
         @Nullable
         String getVisibleUser() {
-            return role == UserDefinition.Role.ADMINISTRATOR ? null : activity.getUserName();
+            return readRole() == UserDefinition.Role.ADMINISTRATOR ? null : activity.getUserName();
         }
 
         Cancellation getCancellation() {

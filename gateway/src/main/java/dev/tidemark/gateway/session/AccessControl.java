@@ -38,6 +38,11 @@ final class AccessControl {
         return getRole(services.coordinator().getCatalog());
     }
 
+    /** Returns the role after all acknowledged DDL, for an action that no commit validates. */
+    Role refreshRole() {
+        return getRole(services.coordinator().refreshCatalog(activity.getCancellation()));
+    }
+
     /** Returns the role in {@code catalog}, or in a later one that the session has seen. */
     private Role getRole(Catalog catalog) {
         if (catalog.version() > catalogVersion) {
@@ -65,8 +70,7 @@ final class AccessControl {
 
     /** A locking read can abort other transactions, so it needs what a write needs. */
     void checkLockingRead(boolean readOnlyTransaction) {
-        if (getRole() == Role.READ_ONLY
-                && getRole(services.coordinator().refreshCatalog(activity.getCancellation())) == Role.READ_ONLY) {
+        if (getRole() == Role.READ_ONLY && refreshRole() == Role.READ_ONLY) {
             throw createDenial("SELECT FOR UPDATE", Role.READ_WRITE);
         }
         if (readOnlyTransaction) {

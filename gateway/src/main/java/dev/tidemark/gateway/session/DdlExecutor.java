@@ -10,6 +10,7 @@ import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.transaction.DdlCommitter;
 import dev.tidemark.gateway.transaction.SessionResources;
+import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.ddl.DdlPlan;
@@ -19,6 +20,7 @@ import dev.tidemark.sql.plan.StatementPlan;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Runs the steps of a DDL statement. Each is a compare-and-set on the catalog version, repeated if other DDL wins. */
 final class DdlExecutor {
@@ -64,23 +66,31 @@ final class DdlExecutor {
             } catch (SqlException e) {
                 // After an unknown outcome the statement may be complete, and must then stay so.
                 if (index > 0 && ddl.undo() != null && e.getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-                    runUndo(ddl.undo(), committer, e);
+                    runUndo(
+                            ddl.undo(),
+                            committer,
+                            detail -> e.getError().withDetail(detail).toException());
+                }
+                throw e;
+            } catch (ConnectionClosedException e) {
+                // The access check ends the session of a dropped user.
+                if (index > 0 && ddl.undo() != null) {
+                    runUndo(ddl.undo(), committer, _ -> e);
                 }
                 throw e;
             }
         }
     }
 
-    private void runUndo(DdlStep undo, DdlCommitter committer, SqlException failure) {
+    /** {@code failureFactory} returns the statement's exception, given the detail of a failure of {@code undo}. */
+    private void runUndo(DdlStep undo, DdlCommitter committer, Function<String, RuntimeException> failureFactory) {
         Cancellation cancellation = new Cancellation();
         CompletableFuture.delayedExecutor(UNDO_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .execute(() -> cancellation.cancel(SqlError.of(SqlState.QUERY_CANCELED, "timeout")));
         try {
             runStep(undo, false, committer, cancellation);
         } catch (SqlException e) {
-            throw failure.getError()
-                    .withDetail("Undoing the earlier steps of the statement failed too: " + e.getMessage())
-                    .toException();
+            throw failureFactory.apply("Undoing the earlier steps of the statement failed too: " + e.getMessage());
         }
     }
 
@@ -88,11 +98,10 @@ final class DdlExecutor {
     private boolean runStep(DdlStep step, boolean last, DdlCommitter committer, Cancellation cancellation) {
         while (true) {
             Catalog catalog = resources.coordinator().refreshCatalog(cancellation);
-            if (step == ddl.steps().getFirst()) {
-                // Later steps only complete or undo what the user was allowed to start.
+            boolean isUndo = step == ddl.undo();
+            if (!isUndo) {
                 accessCheck.accept(catalog);
             }
-            boolean isUndo = step == ddl.undo();
             // This read follows that of the catalog, so the step never meets the changes of another submission.
             if (!isUndo && committer.replayIfCommitted(digest, cancellation) instanceof Long recordedCount) {
                 rowCount = recordedCount;

@@ -136,6 +136,13 @@ final class PreparedStatement {
         return planCache.getPlan(text, List.of(), catalog);
     }
 
+    /** Returns whether the client has yet to learn result columns that depend on the catalog. */
+    boolean hasUnpinnedColumns() {
+        return pinnedColumns == null
+                && compiled.planned().columns() != null
+                && compiled.planned().dependsOnCatalog();
+    }
+
     /** Returns the result columns, and makes any later plan with other columns an error. */
     @Nullable
     List<ResultColumn> pinColumns() {

@@ -117,6 +117,10 @@ final class QueryProtocol {
     }
 
     private @Nullable List<ResultColumn> pinColumns(PreparedStatement statement) {
+        if (statement.hasUnpinnedColumns()) {
+            preparer.checkAllowed(statement.getLastPlan().parsed());
+            preparer.refreshCatalog();
+        }
         preparer.revalidatePlan(statement);
         return statement.pinColumns();
     }

@@ -75,7 +75,7 @@ final class Session implements AutoCloseable {
                 services.metrics(),
                 (name, arguments) -> services.systemRelations()
                         .readRelation(
-                                name, new SystemRelations.Request(arguments, activity, access.getRole(), settings)));
+                                name, new SystemRelations.Request(arguments, activity, access::refreshRole, settings)));
         this.machine = new TransactionMachine(resources);
         this.store = new StatementStore(memory, machine);
         this.queries = new QueryProtocol(services, resources, machine, reader, access, store);

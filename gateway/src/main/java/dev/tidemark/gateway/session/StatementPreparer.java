@@ -134,14 +134,32 @@ final class StatementPreparer {
     private PreparedStatement prepareParsed(
             ParsedStatement parsed, long planBytes, List<SqlType> declaredTypes, int[] declaredOids) {
         checkAllowed(parsed);
-        CompiledStatement compiled;
-        try {
-            compiled = planWithFreshCatalog(catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
-        } catch (SqlException e) {
-            UnplannableWrites.checkMayBeResubmitted(resources, parsed, e);
-            compiled = UnplannableWrites.createPlaceholder(parsed, declaredTypes);
+        CompiledStatement compiled = planParsed(parsed, declaredTypes);
+        if (infersInputTypes(compiled, declaredTypes) && refreshCatalog().version() != compiled.catalogVersion()) {
+            compiled = planParsed(parsed, declaredTypes);
         }
         return new PreparedStatement(planCache, parsed.text(), planBytes, compiled, declaredOids, null);
+    }
+
+    private CompiledStatement planParsed(ParsedStatement parsed, List<SqlType> declaredTypes) {
+        try {
+            return planWithFreshCatalog(catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
+        } catch (SqlException e) {
+            UnplannableWrites.checkMayBeResubmitted(resources, parsed, e);
+            return UnplannableWrites.createPlaceholder(parsed, declaredTypes);
+        }
+    }
+
+    /** Returns whether the catalog decides how the client's values are converted, which a later plan cannot correct. */
+    private static boolean infersInputTypes(CompiledStatement compiled, List<SqlType> declaredTypes) {
+        return compiled.getAction() instanceof Action.CopyIn
+                || ((compiled.planned().dependsOnCatalog() || compiled.getAction() instanceof Action.Write)
+                        && !compiled.planned().parameterTypes().equals(declaredTypes));
+    }
+
+    /** Makes the gateway's catalog include all acknowledged DDL. */
+    Catalog refreshCatalog() {
+        return resources.coordinator().refreshCatalog(resources.activity().getCancellation());
     }
 
     /** Prepares {@code text} with a plan that it shares with texts that differ in their literals, or returns null. */
@@ -207,8 +225,7 @@ final class StatementPreparer {
     }
 
     void checkRelations(SessionCommand.CheckRelations command) {
-        RelationChecks.checkRelations(
-                resources.coordinator().refreshCatalog(resources.activity().getCancellation()), command);
+        RelationChecks.checkRelations(refreshCatalog(), command);
     }
 
     /** A failed transaction accepts only the statements that end it. */

@@ -14,6 +14,8 @@ import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.syntax.FromNode;
 import dev.tidemark.sql.syntax.QualifiedName;
 import java.util.List;
@@ -90,6 +92,14 @@ final class FromBinder {
         }
         if (RelationNames.findView(context.getCatalog(), name) instanceof ViewDefinition view) {
             view.checkReadable();
+            // Release 0.3.0 stored such views.
+            if (Plans.containsNode(
+                    view.plan(),
+                    node -> node instanceof Plan.SystemScan call
+                            && !call.arguments().isEmpty())) {
+                throw SqlException.createUnsupported(
+                        "reading the view " + view.name() + ", which calls a function with side effects,");
+            }
             context.getDependencyIds().add(view.id());
             Projection projection = new PlanImporter(planning, context.getCatalog()).importPlan(view.plan());
             return new Source(

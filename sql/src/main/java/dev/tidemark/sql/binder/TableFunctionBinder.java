@@ -101,6 +101,10 @@ final class TableFunctionBinder {
 
     private FromBinder.Source bindSystemFunction(
             FromNode.TableFunction node, List<SystemObject.TableFunction> overloads) {
+        if (!planning.getDirectCalls().contains(node)) {
+            throw SqlException.createUnsupported("a call of " + node.name()
+                    + ", which has side effects, in a stored definition or inside an expression");
+        }
         if (node.withOrdinality()) {
             throw SqlException.createUnsupported("WITH ORDINALITY for " + node.name());
         }

@@ -16,7 +16,10 @@ public sealed interface SystemObject {
     /** A relation that is planned as a {@code SystemScan} of its qualified name. */
     record Table(String schema, String name, List<ResultColumn> columns) implements SystemObject {}
 
-    /** A function in FROM that is planned as a {@code SystemScan} of its qualified name, with arguments that read no columns. */
+    /**
+     * A function in FROM that is planned as a {@code SystemScan} of its qualified name, with at least one argument. The arguments
+     * read no columns. It has side effects, so only a statement's direct calls are accepted.
+     */
     record TableFunction(String schema, String name, List<SqlType> parameterTypes, List<ResultColumn> columns)
             implements SystemObject {}
 

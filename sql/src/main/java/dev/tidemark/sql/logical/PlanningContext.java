@@ -1,5 +1,6 @@
 package dev.tidemark.sql.logical;
 
+import com.google.common.collect.Sets;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -11,12 +12,14 @@ import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.syntax.FromNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,13 @@ public final class PlanningContext {
 
     /** The catalog that defines the view fragments among the scans. */
     private Catalog viewCatalog = Catalog.INITIAL;
+
+    /** The calls that may have side effects, by identity. A stored definition has none. */
+    private final Set<FromNode.TableFunction> directCalls = Sets.newIdentityHashSet();
+
+    public Set<FromNode.TableFunction> getDirectCalls() {
+        return directCalls;
+    }
 
     public Catalog getViewCatalog() {
         return viewCatalog;

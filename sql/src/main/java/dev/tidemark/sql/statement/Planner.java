@@ -39,7 +39,10 @@ public final class Planner {
                 Collections.nCopies(Math.max(statement.parameterCount() - declaredTypes.size(), 0), SqlType.UNKNOWN));
         BindContext context = new BindContext(catalog, systemCatalog, parameterTypes);
         return switch (statement.node()) {
-            case DataStatement data -> new DataStatementPlanner(context).planStatement(data);
+            case DataStatement data -> {
+                new DirectCallCollector(context.getPlanning().getDirectCalls()).visitStatement(data);
+                yield new DataStatementPlanner(context).planStatement(data);
+            }
             case Definition definition ->
                 new PlannedStatement(
                         new Action.Ddl(ddlPlanner.planDefinition(definition)), context.getParameterTypes(), null);

@@ -78,6 +78,34 @@ class RevokedAccessTest extends ThreeNodeFixture {
         assertThat(operator.readUntil(NO_MESSAGE_TYPE)).endsWith("E(28000) EOF").doesNotContain(",777)");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {DROP, DEMOTE})
+    void commitsNoCreateTableAsAfterTheRevocation(String revocation) throws SQLException {
+        operator.addMessage('Q', "CREATE TABLE report AS SELECT count(*) FROM orders WHERE pg_sleep(id) IS NOT NULL")
+                .send();
+        // The pause lets the statement pass its first step. The assertion holds for any order.
+        executeAll(administrator, "SELECT pg_sleep(0.5)", revocation);
+        String countQuery = "SELECT count(*) FROM pg_class WHERE relname = 'report'";
+        long countAfterRevocation = readLong(administrator, countQuery);
+        String transcript = operator.readUntilReady();
+        long finalCount = readLong(administrator, countQuery);
+        executeAll(administrator, "DROP TABLE IF EXISTS report");
+        assertThat(finalCount).as(transcript).isEqualTo(countAfterRevocation);
+        assertThat(transcript).containsPattern("E\\((28000|42501)\\)|EOF|C\\(SELECT 1\\)");
+    }
+
+    @Test
+    void refusesAPurgeDirectlyAfterTheDemotion() throws SQLException {
+        // An invalid time is checked after the role, so 22023 shows that the role was accepted, and nothing is purged.
+        String purge = "SELECT * FROM tidemark.purge_outcomes(now() + interval '1 day')";
+        for (int round = 0; round < 10; round++) {
+            executeAll(administrator, "ALTER USER operator ADMINISTRATOR");
+            assertThat(operator.runQuery(purge)).endsWith("E(22023) Z(I)");
+            executeAll(administrator, DEMOTE);
+            assertThat(operator.runQuery(purge)).endsWith("E(42501) Z(I)");
+        }
+    }
+
     @Test
     void closesASuspendedCursor() throws SQLException {
         operator.runQuery("BEGIN");

@@ -1,0 +1,76 @@
+package dev.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.transport.NodeAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where the system functions, which have side effects, may be called, and which sessions they reach. */
+class SystemFunctionTest extends GatewayFixture {
+    private static final List<String> CALLS = List.of(
+            "tidemark.outcome('a')",
+            "tidemark.session_outcomes('a')",
+            "tidemark.purge_outcomes('2020-01-01')",
+            "tidemark.cancel_statement('a')",
+            "tidemark.terminate_session('a')");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE VIEW calls AS SELECT id FROM t, %s",
+                "SELECT CASE WHEN (SELECT count(*) FROM t) > 1 THEN (SELECT count(*) FROM %s) END",
+                "SELECT coalesce(1, (SELECT count(*) FROM %s))",
+                "SELECT (SELECT count(*) FROM %s) FROM t",
+                "WITH calls AS (SELECT count(*) FROM %s) SELECT coalesce(1, (SELECT * FROM calls))",
+                "DELETE FROM t WHERE id = 1 OR EXISTS (SELECT 1 FROM %s)"
+            })
+    void refusesIndirectCalls(String template) {
+        for (String call : CALLS) {
+            assertThat(client.runQuery(template.formatted(call))).as(call).isEqualTo("E(0A000) Z(I)");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM %s",
+                "SELECT (SELECT count(*) FROM %s)",
+                "WITH a AS (SELECT * FROM %s), b AS (SELECT * FROM a) SELECT count(*) FROM b",
+                "SELECT count(*) FROM (SELECT 1 FROM %s UNION ALL SELECT 1) calls"
+            })
+    void acceptsDirectCalls(String template) {
+        for (String call : CALLS) {
+            assertThat(client.runQuery(template.formatted(call))).as(call).endsWith("C(SELECT 1) Z(I)");
+        }
+    }
+
+    @Test
+    void refusesAPurgeInAReadOnlyTransaction() {
+        client.runQuery("BEGIN READ ONLY");
+        assertThat(client.runQuery("SELECT * FROM tidemark.purge_outcomes('2020-01-01')"))
+                .endsWith("E(25006) Z(E)");
+    }
+
+    @Test
+    void reachesTheSessionsOfADrainedGateway() {
+        WireClient remote = register(WireClient.connect(startSecondGateway().getPort()));
+        Map<Integer, Topology.Node> nodes = new HashMap<>(coordinator.topology.nodes());
+        NodeAddress address = new NodeAddress("gateway", 2);
+        nodes.put(2, new Topology.Node(2, address, Set.of()));
+        // An earlier node at the same address must not make its sessions appear twice.
+        nodes.put(3, new Topology.Node(3, address, Set.of()));
+        coordinator.topology = new Topology(3, nodes, List.of());
+        assertThat(client.queryRow("SELECT count(*) FROM tidemark.sessions WHERE node_id = 2"))
+                .isEqualTo("1");
+        assertThat(client.queryRow("SELECT * FROM tidemark.terminate_session('"
+                        + remote.getParameter("tidemark.session_id") + "')"))
+                .isEqualTo("t");
+    }
+}
