@@ -125,6 +125,18 @@ final class CursorStore {
         return row;
     }
 
+    /** Runs {@code sender}, which sends fetched rows. If it fails, the client may lack rows that the cursor has passed, so the cursor fails too. */
+    void sendFetchedRows(String name, Runnable sender) {
+        try {
+            sender.run();
+        } catch (RuntimeException e) {
+            if (cursors.get(name) instanceof Cursor cursor) {
+                cursor.failed = true;
+            }
+            throw e;
+        }
+    }
+
     void closeCursor(String name) {
         Cursor cursor = getCursor(name);
         cursors.remove(name);

@@ -96,6 +96,8 @@ final class StatementExecutor {
             Runnable sender = () -> results.sendPage(portal, portal.resume(), maxRowCount, getZone());
             if (portal.isCommitted()) {
                 ResultReceiver.sendCommitted(sender);
+            } else if (portal.getPlan().getAction() instanceof Action.Session(SessionCommand.Fetch fetch)) {
+                cursors.sendFetchedRows(fetch.name(), sender);
             } else {
                 sender.run();
             }
@@ -326,7 +328,8 @@ final class StatementExecutor {
                 fetch.rowCount(),
                 Objects.requireNonNull(portal.getPlan().planned().columns()),
                 resources.activity().getCancellation()::throwIfCancelled);
-        results.sendResult(portal, new StatementResult(0, rows), maxRowCount, getZone());
+        cursors.sendFetchedRows(
+                fetch.name(), () -> results.sendResult(portal, new StatementResult(0, rows), maxRowCount, getZone()));
     }
 
     private void executeExplain(

@@ -7,6 +7,7 @@ import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
@@ -25,10 +26,14 @@ import org.jspecify.annotations.Nullable;
 final class PlanTerms {
     private final Set<Object> terms = new HashSet<>();
 
+    /** The subplans without their access paths and storage. Unlike the terms, they tell any two meanings apart, but depend on the order of joins. */
+    private final Set<Plan> subplans = new HashSet<>();
+
     /** The column at {@code position} of the table {@code tableId}. */
     record StoredColumn(int tableId, int position) {}
 
     PlanTerms(ViewDefinition view) {
+        addSubplan(view.plan());
         List<Object> outputs = addPlan(view.plan());
         for (int index = 0; index < outputs.size(); index++) {
             addTerm("output " + index, List.of(outputs.get(index)));
@@ -38,6 +43,23 @@ final class PlanTerms {
     /** Returns the number of terms that only one of the two plans has. */
     int countDifferences(PlanTerms other) {
         return Sets.symmetricDifference(terms, other.terms).size();
+    }
+
+    /** Returns the number of subplans that only one of the two plans has. Only 0 proves that they have the same meaning. */
+    int countSubplanDifferences(PlanTerms other) {
+        return Sets.symmetricDifference(subplans, other.subplans).size();
+    }
+
+    private Plan addSubplan(Plan plan) {
+        Plan subplan = switch (Plans.mapInputs(plan, this::addSubplan)) {
+            case Plan.Scan scan -> new Plan.Scan(scan.tableId(), new AccessPath.Full(), scan.filter(), List.of());
+            case Plan.ViewScan scan ->
+                new Plan.ViewScan(
+                        0, new AccessPath.Full(), scan.filter(), scan.rows(), scan.groupWidth(), scan.types());
+            case Plan other -> other;
+        };
+        subplans.add(subplan);
+        return subplan;
     }
 
     List<StoredColumn> listColumns() {

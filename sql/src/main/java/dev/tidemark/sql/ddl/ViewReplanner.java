@@ -45,7 +45,12 @@ final class ViewReplanner {
     private boolean requiresEqualTerms;
 
     /** A new form of the view, whose storage has the ids below {@code nextId}. */
-    record Candidate(ViewDefinition view, int nextId, boolean hasCurrentNames, int differenceCount) {}
+    record Candidate(
+            ViewDefinition view, int nextId, boolean hasCurrentNames, int differenceCount, int subplanDifferenceCount) {
+        boolean isExact() {
+            return differenceCount == 0 && subplanDifferenceCount == 0;
+        }
+    }
 
     /** {@code catalog} has the new forms of the views that {@code stored} reads. */
     ViewReplanner(ViewDefinition stored, Catalog catalog, SystemCatalog systemCatalog) {
@@ -68,7 +73,7 @@ final class ViewReplanner {
         SqlException firstError = null;
         while (!proposals.isEmpty()
                 && triedProposals.size() < MAX_PROPOSAL_COUNT
-                && candidates.stream().noneMatch(candidate -> candidate.differenceCount() == 0)) {
+                && candidates.stream().noneMatch(Candidate::isExact)) {
             Map<StoredColumn, String> proposal = proposals.removeFirst();
             try {
                 if (triedProposals.add(proposal)) {
@@ -83,29 +88,42 @@ final class ViewReplanner {
         if (candidates.isEmpty() && firstError != null) {
             throw firstError;
         }
-        return selectCandidate();
+        return selectCandidate(proposals.isEmpty());
     }
 
-    /** A plan with other terms is the result of a fix, unless another reading of the text comes as close. */
-    private Candidate selectCandidate() {
-        candidates.sort(Comparator.comparingInt(Candidate::differenceCount));
+    /** A plan with other terms is the result of a fix, unless another reading of the text comes as close or was not tried. */
+    private Candidate selectCandidate(boolean triedAllProposals) {
+        candidates.sort(Comparator.comparingInt(Candidate::differenceCount)
+                .thenComparing(candidate -> !candidate.isExact())
+                .thenComparing(candidate -> !candidate.hasCurrentNames())
+                .thenComparingInt(Candidate::subplanDifferenceCount));
         if (candidates.isEmpty()) {
             throw createAmbiguityError();
         }
         Candidate best = candidates.getFirst();
-        if (best.differenceCount() == 0) {
+        if (best.isExact() || (best.differenceCount() == 0 && best.hasCurrentNames())) {
             return best;
         }
-        boolean hasRival = candidates.stream()
-                .skip(1)
-                .anyMatch(other -> other.hasCurrentNames() == best.hasCurrentNames()
-                        ? other.differenceCount() == best.differenceCount()
-                                && new PlanTerms(other.view()).countDifferences(new PlanTerms(best.view())) > 0
-                        : other.hasCurrentNames());
-        if (hasRival || requiresEqualTerms) {
+        if (candidates.stream().skip(1).anyMatch(other -> isRival(other, best))
+                || (requiresEqualTerms && best.differenceCount() > 0)
+                || !(triedAllProposals || best.hasCurrentNames())) {
             throw createAmbiguityError();
         }
         return best;
+    }
+
+    private static boolean isRival(Candidate other, Candidate best) {
+        if (other.hasCurrentNames() != best.hasCurrentNames()) {
+            return other.hasCurrentNames() && best.differenceCount() > 0;
+        }
+        if (other.differenceCount() != best.differenceCount()) {
+            return false;
+        }
+        PlanTerms otherTerms = new PlanTerms(other.view());
+        PlanTerms bestTerms = new PlanTerms(best.view());
+        return otherTerms.countDifferences(bestTerms) > 0
+                || (other.subplanDifferenceCount() == best.subplanDifferenceCount()
+                        && otherTerms.countSubplanDifferences(bestTerms) > 0);
     }
 
     private static SqlException createAmbiguityError() {
@@ -137,7 +155,12 @@ final class ViewReplanner {
             }
             PlanTerms terms = new PlanTerms(view);
             if (hasStoredColumns(view, terms)) {
-                candidates.add(new Candidate(view, nextId.get(), hasCurrentNames, terms.countDifferences(storedTerms)));
+                candidates.add(new Candidate(
+                        view,
+                        nextId.get(),
+                        hasCurrentNames,
+                        terms.countDifferences(storedTerms),
+                        terms.countSubplanDifferences(storedTerms)));
             }
         }
     }

@@ -52,9 +52,13 @@ public final class Plans {
         return containsNode(plan, node -> node instanceof Plan.Scan || node instanceof Plan.ViewScan);
     }
 
-    /** Returns whether an expression of {@code plan} may throw for some rows and not for others. */
+    /** Returns whether an expression or a set-returning function of {@code plan} may throw for some rows and not for others. */
     public static boolean canFail(Plan plan) {
-        return containsNode(plan, node -> listOwnExpressions(node).stream().anyMatch(LinearPlan::canFail));
+        return containsNode(
+                plan,
+                node -> (node instanceof Plan.FlatMap flatMap
+                                && !flatMap.function().startsWith("unnest("))
+                        || listOwnExpressions(node).stream().anyMatch(LinearPlan::canFail));
     }
 
     public static boolean callsSleep(Plan plan) {

@@ -43,7 +43,10 @@ class ViewUpgradeTest {
             "SELECT region, sum(price), max(cost) FROM items i JOIN owners o ON o.id = owner_id GROUP BY 1",
             "SELECT items.id, rank FROM items LEFT JOIN owners USING (id) WHERE items.cost < owners.region",
             "SELECT id FROM owners o WHERE EXISTS (SELECT FROM items WHERE owner_id = o.id AND price > rank)",
-            "SELECT id, row_number() OVER (PARTITION BY cost ORDER BY price) FROM items ORDER BY owner_id LIMIT 3");
+            "SELECT id, row_number() OVER (PARTITION BY cost ORDER BY price) FROM items ORDER BY owner_id LIMIT 3",
+            "SELECT owner_id, count(*) FILTER (WHERE cost > 0) AS a, count(*) FILTER (WHERE price > 0) AS b FROM items GROUP BY 1",
+            "SELECT (SELECT count(*) FROM items WHERE cost > 0) AS a, (SELECT count(*) FROM items WHERE price > 0) AS b",
+            "SELECT id FROM owners o WHERE EXISTS (SELECT FROM items WHERE cost = o.id) AND NOT EXISTS (SELECT FROM items WHERE price = o.id)");
 
     static Stream<String> listDefinitions() {
         return DEFINITIONS.stream();
@@ -73,6 +76,16 @@ class ViewUpgradeTest {
             })
     void keepsTheContextOfTheCreation(String definition) {
         assertUpgradeKeepsPlans(createViews(definition), definition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"items", "owners"})
+    void tellsTwoRenamedTablesApart(String firstTable) {
+        PlannerFixture fixture = createViews("SELECT (SELECT count(*) FROM %s) AS a, (SELECT count(*) FROM %s) AS b"
+                .formatted(firstTable, firstTable.equals("items") ? "owners" : "items"));
+        fixture.applyDdl("ALTER TABLE items RENAME TO old_items; ALTER TABLE owners RENAME TO old_owners");
+
+        assertUpgradeKeepsPlans(fixture, firstTable);
     }
 
     @Test

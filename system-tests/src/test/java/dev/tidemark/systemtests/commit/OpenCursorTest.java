@@ -5,6 +5,7 @@ import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
@@ -38,6 +39,33 @@ class OpenCursorTest extends ThreeNodeFixture {
             executeAll(session, "COMMIT");
             assertThat(readLong(session, "SELECT count(*) FROM parcels WHERE reference_id = id"))
                     .isEqualTo(ROW_COUNT - 1);
+        }
+    }
+
+    /** The timeouts end a FETCH before, while or after it reads its rows. */
+    @Test
+    void fetchThatTimesOutSkipsNoRows() throws SQLException {
+        try (Connection session = cluster.connect()) {
+            for (int timeoutMillis = 8; timeoutMillis <= 128; timeoutMillis *= 2) {
+                executeAll(
+                        session,
+                        "CLOSE ALL",
+                        "DECLARE export CURSOR WITH HOLD FOR SELECT generate_series(1, 200000)",
+                        "BEGIN",
+                        "SET LOCAL statement_timeout = " + timeoutMillis);
+                Throwable timeout = catchThrowable(() -> listRows(session, "FETCH ALL FROM export"));
+                // On a busy machine the timeout can also end this statement.
+                while (catchThrowable(() -> executeAll(session, "ROLLBACK")) instanceof SQLException failure) {
+                    assertThat(failure.getSQLState()).isEqualTo("57014");
+                }
+                try {
+                    assertThat(listRows(session, "FETCH ALL FROM export").size())
+                            .isEqualTo(timeout == null ? 0 : 200_000);
+                } catch (SQLException failure) {
+                    assertThat(timeout).isNotNull();
+                    assertThat(failure.getSQLState()).isEqualTo("55000");
+                }
+            }
         }
     }
 

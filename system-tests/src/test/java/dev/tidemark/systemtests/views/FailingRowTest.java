@@ -101,6 +101,18 @@ class FailingRowTest extends ThreeNodeFixture {
     }
 
     @Test
+    void subscriptionWithoutASnapshotFailsIfItsSetFunctionFailsAtTheStart() throws SQLException {
+        executeAll(connection, "UPDATE parcels SET quantity = 0 WHERE id = 1");
+        long startTimestamp = readLatestTimestamp(connection);
+        executeAll(connection, "UPDATE parcels SET quantity = CASE id WHEN 1 THEN 1 ELSE 0 END WHERE id < 3");
+
+        assertFailure(
+                "SUBSCRIBE (SELECT id, generate_series(1, 2, quantity) FROM parcels) WITH (snapshot false) AS OF %d UP TO %d"
+                        .formatted(startTimestamp, readLatestTimestamp(connection)),
+                "22023");
+    }
+
+    @Test
     void subscriptionBreaksTiesAlikeAfterCreateIndex() throws SQLException {
         executeAll(connection, "UPDATE parcels SET quantity = 1, depot_id = 1 + id % 2");
         long timestamp = readLatestTimestamp(connection);
