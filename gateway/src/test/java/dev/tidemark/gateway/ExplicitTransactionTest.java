@@ -67,7 +67,7 @@ class ExplicitTransactionTest extends GatewayFixture {
         assertThat(client.runPipeline("ROLLBACK TO a", formatInsert(3), "RELEASE a", "COMMIT"))
                 .isEqualTo("C(ROLLBACK) C(INSERT 0 1) C(RELEASE) C(COMMIT) Z(I)");
         assertThat(coordinator.commits).containsExactly("[1, 3]");
-        assertThat(client.runQuery("SHOW app.a")).isEqualTo("E(42704) Z(I)");
+        assertThat(client.runQuery("SHOW app.a")).isEqualTo("T D() C(SHOW) Z(I)");
         assertThat(client.runQuery("SAVEPOINT a")).isEqualTo("E(25P01) Z(I)");
     }
 

@@ -81,7 +81,7 @@ class RevokedAccessTest extends ThreeNodeFixture {
     @ParameterizedTest
     @ValueSource(strings = {DROP, DEMOTE})
     void commitsNoCreateTableAsAfterTheRevocation(String revocation) throws SQLException {
-        operator.addMessage('Q', "CREATE TABLE report AS SELECT count(*) FROM orders WHERE pg_sleep(id) IS NOT NULL")
+        operator.addMessage('Q', "CREATE TABLE report AS SELECT id, pg_sleep(id)::text AS pause FROM orders")
                 .send();
         // The pause lets the statement pass its first step. The assertion holds for any order.
         executeAll(administrator, "SELECT pg_sleep(0.5)", revocation);
@@ -91,7 +91,7 @@ class RevokedAccessTest extends ThreeNodeFixture {
         long finalCount = readLong(administrator, countQuery);
         executeAll(administrator, "DROP TABLE IF EXISTS report");
         assertThat(finalCount).as(transcript).isEqualTo(countAfterRevocation);
-        assertThat(transcript).containsPattern("E\\((28000|42501)\\)|EOF|C\\(SELECT 1\\)");
+        assertThat(transcript).containsPattern("E\\((28000|42501)\\)|EOF|C\\(SELECT 2\\)");
     }
 
     @Test
