@@ -8,4 +8,4 @@
 
 **Fix.** `ConflictBinder` derives the order whenever the proposed rows have one. Such an upsert now sorts its RETURNING rows; the cost was not measured.
 
-**Test.** `OrderedInsertTest.constantUpsertReturnsItsRowsInOrderWhileOneOfThemChanges`.
+**Test.** `OrderedInsertTest.constantRowsAreReturnedInOrderWhileOneOfThemChanges`.

@@ -14,7 +14,7 @@ import java.util.function.Function;
  * The plans and planning errors behind the results that a client has received for statements which its {@link Workspace} does not
  * hold: streamed queries, and statements that failed whatever the data. Not thread-safe.
  */
-final class CatalogDependencies {
+public final class CatalogDependencies {
     /** Each failure retains its statement, which no memory context counts. */
     private static final int MAX_FAILURE_COUNT = 64;
 
@@ -35,7 +35,7 @@ final class CatalogDependencies {
         }
     }
 
-    static boolean hasSameError(SqlError error, Function<Catalog, ?> planner, Catalog catalog) {
+    public static boolean hasSameError(SqlError error, Function<Catalog, ?> planner, Catalog catalog) {
         try {
             Object _ = planner.apply(catalog);
             return false;

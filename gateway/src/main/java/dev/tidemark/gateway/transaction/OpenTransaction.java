@@ -10,6 +10,7 @@ import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.admission.CapacityPool;
+import dev.tidemark.gateway.coordinator.CatalogDependencies;
 import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenTransaction {
     private final SessionResources resources;
     private final Transaction transaction;
+    private final boolean singleQuery;
     private int bufferedCount;
     private boolean writeAttempted;
     private boolean locking;
@@ -48,6 +50,7 @@ final class OpenTransaction {
 
     OpenTransaction(SessionResources resources, @Nullable Long asOfTimestamp, boolean singleQuery) {
         this.resources = resources;
+        this.singleQuery = singleQuery;
         this.transaction = resources
                 .coordinator()
                 .beginTransaction(new TransactionOptions(
@@ -92,14 +95,35 @@ final class OpenTransaction {
 
     void lockRows(LockingClauses clauses) {
         locking = true;
-        runAdmitted(Phase.READING, resources.admission().statements(), () -> {
-            transaction.lockRows(clauses, getCancellation());
-            return clauses;
-        });
+        runPlannedRead(
+                clauses::planReads,
+                () -> runAdmitted(Phase.READING, resources.admission().statements(), () -> {
+                    transaction.lockRows(clauses, getCancellation());
+                    return clauses;
+                }));
+    }
+
+    /** Records an error of {@code read} that comes from {@code planner}, which may have succeeded at Bind with an older catalog. */
+    private <T> T runPlannedRead(Function<Catalog, ?> planner, Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (SqlException e) {
+            e.throwIfAbort();
+            if (!singleQuery
+                    && CatalogDependencies.hasSameError(
+                            e.getError(), planner, resources.coordinator().getCatalog())) {
+                recordPlanningError(e.getError(), planner);
+            }
+            throw e;
+        }
     }
 
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */
     StatementResult runQuery(Statement statement) {
+        return runPlannedRead(statement.planner(), () -> startQuery(statement));
+    }
+
+    private StatementResult startQuery(Statement statement) {
         return runAdmitted(Phase.READING, selectQueryPool(statement), () -> {
             try {
                 UpdateCursor rows = transaction.executeQuery(statement, getCancellation());

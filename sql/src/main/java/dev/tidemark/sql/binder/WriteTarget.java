@@ -237,17 +237,22 @@ final class WriteTarget {
                 otherFields,
                 deferred);
         List<Expression> values = Relations.mapAll(list.outputs(), context::resolveUnknown);
+        Relation attached = deferred.attachColumns(nulls.relation(), values);
+        // A subquery of RETURNING can make constant rows depend on a table.
+        RowOrders.Ordered returned = ordered.order().isEmpty()
+                ? deriveReturningOrder(attached)
+                : new RowOrders.Ordered(attached, ordered.order());
         List<SortKey> order = new ArrayList<>();
-        ordered.order()
+        returned.order()
                 .forEach(key ->
                         order.add(new SortKey(values.size() + order.size(), key.descending(), key.nullsFirst())));
         return new BoundWrite(
                 table.id(),
-                deferred.attachColumns(nulls.relation(), values),
+                returned.relation(),
                 Relations.concat(
                         write.outputs().subList(0, StatementPlan.Write.RETURNING_ROW),
                         List.of(BoundWrite.createRow(
-                                Relations.concat(values, AggregateCall.getSortKeys(ordered.order()))))),
+                                Relations.concat(values, AggregateCall.getSortKeys(returned.order()))))),
                 Binder.describeColumns(list.names(), values, list.origins()),
                 order);
     }

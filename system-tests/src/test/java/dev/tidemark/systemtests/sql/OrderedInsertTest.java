@@ -19,6 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OrderedInsertTest extends ThreeNodeFixture {
     private static final String ORDER_BY = "SELECT rank FROM ordered_source ORDER BY rank";
 
+    private static final String CONSTANT_UPSERT =
+            "INSERT INTO ordered_source AS s SELECT generate_series(1, 9000), 0 ON CONFLICT (id) DO UPDATE SET rank = s.rank + 1";
+
     private static final List<String> CONFLICT_CLAUSES = List.of(
             "",
             " ON CONFLICT DO NOTHING",
@@ -96,8 +99,13 @@ class OrderedInsertTest extends ThreeNodeFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", " WHERE excluded.rank = 0"})
-    void constantUpsertReturnsItsRowsInOrderWhileOneOfThemChanges(String condition) throws Exception {
+    @ValueSource(
+            strings = {
+                CONSTANT_UPSERT + " RETURNING id, rank",
+                CONSTANT_UPSERT + " WHERE excluded.rank = 0 RETURNING id, rank",
+                "INSERT INTO ordered_target AS t (rank) SELECT generate_series(1, 9000) RETURNING rank, (SELECT rank FROM ordered_source WHERE id = t.rank)"
+            })
+    void constantRowsAreReturnedInOrderWhileOneOfThemChanges(String insert) throws Exception {
         AtomicBoolean isDone = new AtomicBoolean();
         try (Connection reader = cluster.connect(1);
                 Connection writer = cluster.connect(2);
@@ -111,11 +119,7 @@ class OrderedInsertTest extends ThreeNodeFixture {
             });
             try {
                 for (int round = 0; round < 3; round++) {
-                    List<List<String>> returned = Queries.listRows(
-                            reader,
-                            "INSERT INTO ordered_source AS s SELECT generate_series(1, 9000), 0"
-                                    + " ON CONFLICT (id) DO UPDATE SET rank = s.rank + 1" + condition
-                                    + " RETURNING id, rank");
+                    List<List<String>> returned = Queries.listRows(reader, insert);
 
                     assertThat(listColumn(returned, 0)).hasSize(9_000).isSorted();
                 }
