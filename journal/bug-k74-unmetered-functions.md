@@ -19,4 +19,4 @@ cancellation inside a call. RE2/J parses in quadratic time, and `\w` was transla
 **Still open.** Compiling and matching a regular expression cannot be interrupted, and a text with characters of very many scripts still makes
 the former slow. Searching for a long substring, and arithmetic on huge numerics, are charged only in folds. A worker finishes a row of a cancelled read.
 
-**Test.** `CostlyFunctionTest`.
+**Test.** `CostlyFunctionTest`. `KnownProgressIssuesTest.regularExpressionMatchObeysStatementTimeout`, expected to fail, shows the open part.

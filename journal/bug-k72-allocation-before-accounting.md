@@ -1,0 +1,13 @@
+# Sorts of large rows and array_to_string allocate before they count
+
+**Found by** the independent tester of overload, a model.
+
+**How it showed.** `array_to_string` of 200 values of type `char(10000000)` stopped a gateway with `OutOfMemoryError`. So did eight concurrent sorts
+by a key of 78 MB.
+
+**Cause.** `ArrayFunctions` formats all elements before their total length is checked, and the array counts without its padding. A sort encodes and
+copies its key before it counts the bytes in the `MemoryPool`.
+
+**Open.** No fix was attempted.
+
+**Test.** `KnownMemoryIssuesTest.arrayToStringOfPaddedValuesStopsNoNode`, expected to fail.

@@ -1,0 +1,128 @@
+package dev.tidemark.systemtests.load;
+
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.gateway.WireClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in which memory is not counted, not bounded or not spilled. */
+class KnownMemoryIssuesTest extends SingleNodeFixture {
+    private static final String USED_MEMORY_METRIC = "tidemark_gateway_admission_used{resource=\"memory bytes\"} ";
+    private static final int METRICS_TIMEOUT_MILLIS = 30_000;
+
+    @Test
+    void cachedPlansOfOldCatalogsStopNoNode() throws Exception {
+        String columns = IntStream.range(0, 1_000)
+                .mapToObj(index -> "a_column_with_a_long_name_%d varchar(20)".formatted(index))
+                .collect(Collectors.joining(", "));
+        for (int index = 0; index < 40; index++) {
+            executeAll(connection, "CREATE TABLE wide_%d (id int PRIMARY KEY, %s)".formatted(index, columns));
+        }
+        String join = "SELECT id FROM wide_0 JOIN wide_1 USING (id)";
+        allowFailure("K69", addTimeout(() -> {
+            for (int round = 0; round < 200; round++) {
+                assertNodeSurvived(executeForOutcome(
+                        connection, "CREATE TABLE unrelated (id int)", join, "DROP TABLE unrelated", join));
+            }
+        }));
+    }
+
+    @Test
+    void arrayToStringOfPaddedValuesStopsNoNode() throws Exception {
+        String sql = "SELECT array_to_string(array_agg(n::char(8000000)), '') IS NULL FROM generate_series(1, 300) n";
+        allowFailure("K72", addTimeout(() -> assertNodeSurvived(executeForOutcome(connection, sql))));
+    }
+
+    @Test
+    void disconnectsLeaveUsedMemoryNonNegative() throws Exception {
+        int sqlPort = cluster.getSqlPort(1);
+        allowFailure("K76", addTimeout(() -> {
+            for (int round = 0; round < 12; round++) {
+                List<Thread> clients = IntStream.range(0, 6)
+                        .mapToObj(
+                                _ -> Thread.ofPlatform().daemon().start(() -> disconnectWithMessagesInFlight(sqlPort)))
+                        .toList();
+                for (Thread client : clients) {
+                    client.join();
+                }
+                Thread.sleep(Duration.ofMillis(300));
+                assertThat(readUsedMemoryBytes(sqlPort + 2))
+                        .as("used bytes of the memory pool")
+                        .isNotNegative();
+            }
+        }));
+    }
+
+    @Test
+    void insertSelectWithIdentityColumnMayExceedStatementMemory() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE sources (id int PRIMARY KEY, body text)",
+                "CREATE TABLE copies (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, body text)",
+                "INSERT INTO sources SELECT n, n || repeat('c', 10000) FROM generate_series(1, 36000) n");
+        String sql = "INSERT INTO copies (body) SELECT body FROM sources";
+        allowFailure(
+                "K79",
+                addTimeout(() -> assertThat(executeForOutcome(connection, sql)).isEqualTo(SUCCESS)));
+    }
+
+    /** A statement may succeed, or be refused for lack of resources (class 53) or past a limit (class 54). */
+    private void assertNodeSurvived(String outcome) throws IOException {
+        if (!outcome.equals(SUCCESS)) {
+            assertThat(Files.readAllLines(
+                            cluster.getLocalCluster().getNode(1).getLogFile(), StandardCharsets.ISO_8859_1))
+                    .filteredOn(line -> line.contains("OutOfMemoryError"))
+                    .as("the node's log after %s", outcome)
+                    .isEmpty();
+            assertThat(outcome).matches("(?s)5[34].*");
+        }
+    }
+
+    private static void disconnectWithMessagesInFlight(int sqlPort) {
+        String parameter = "d".repeat(400_000);
+        for (int index = 0; index < 60; index++) {
+            try (WireClient client = WireClient.connect(sqlPort)) {
+                for (int pipeline = 0; pipeline < 2; pipeline++) {
+                    client.addParse("", "SELECT $1::text")
+                            .addBind("", "", parameter)
+                            .addExecute("", 0)
+                            .addMessage('S');
+                }
+                client.send();
+                LockSupport.parkNanos(Duration.ofMillis(5).toNanos() * index / 60);
+            }
+        }
+    }
+
+    private static double readUsedMemoryBytes(int httpPort) {
+        try {
+            URLConnection request = URI.create("http://127.0.0.1:" + httpPort + "/metrics")
+                    .toURL()
+                    .openConnection();
+            request.setReadTimeout(METRICS_TIMEOUT_MILLIS);
+            try (InputStream response = request.getInputStream()) {
+                return new String(response.readAllBytes(), StandardCharsets.UTF_8)
+                        .lines()
+                        .filter(line -> line.startsWith(USED_MEMORY_METRIC))
+                        .mapToDouble(line -> Double.parseDouble(line.substring(USED_MEMORY_METRIC.length())))
+                        .findFirst()
+                        .orElseThrow();
+            }
+        } catch (IOException error) {
+            throw new AssertionError("the node does not serve its metrics", error);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tidemark.systemtests.load;
+
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import dev.tidemark.systemtests.fixture.ExpectedFailure;
+import dev.tidemark.systemtests.fixture.Queries;
+import dev.tidemark.systemtests.fixture.TestCluster;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Gives each test its own node, which the test may stop or leave busy. */
+abstract class SingleNodeFixture {
+    static final String SUCCESS = "success";
+
+    private static final int SOCKET_TIMEOUT_SECONDS = 180;
+    private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(60);
+
+    TestCluster cluster;
+    Connection connection;
+
+    private final List<Connection> connections = new ArrayList<>();
+
+    @BeforeEach
+    void startNode() throws IOException, GeneralSecurityException, SQLException {
+        cluster = TestCluster.start(1);
+        connection = openConnections(1).getFirst();
+    }
+
+    /** Kills the node first, which ends the statements that still run. */
+    @AfterEach
+    void stopNode() throws IOException, SQLException {
+        cluster.close();
+        for (Connection opened : connections) {
+            opened.abort(Runnable::run);
+        }
+    }
+
+    /** The connections are closed after the test. */
+    List<Connection> openConnections(int count) throws SQLException {
+        String url = cluster.getJdbcUrl() + "&socketTimeout=" + SOCKET_TIMEOUT_SECONDS;
+        List<Connection> opened = new ArrayList<>();
+        while (opened.size() < count) {
+            opened.add(DriverManager.getConnection(url));
+            connections.add(opened.getLast());
+        }
+        return opened;
+    }
+
+    /** Returns {@link #SUCCESS}, or the SQLSTATE and the message of the first error. */
+    static String executeForOutcome(Connection session, String... statements) {
+        try {
+            Queries.executeAll(session, statements);
+            return SUCCESS;
+        } catch (SQLException error) {
+            return error.getSQLState() + " " + error.getMessage();
+        }
+    }
+
+    /** Returns a check that also fails if {@code check} exceeds {@link #CHECK_TIMEOUT}. */
+    static ExpectedFailure.Check addTimeout(ExpectedFailure.Check check) {
+        return () -> assertTimeoutPreemptively(CHECK_TIMEOUT, check::run);
+    }
+}
