@@ -27,6 +27,7 @@ final class OutcomePurge {
     private final Cancellation cancellation;
     private final String sessionId;
     private final List<Update> batch = new ArrayList<>();
+    private final List<Update> markers = new ArrayList<>();
     private long transactionCount;
 
     OutcomePurge(Services services, Cancellation cancellation) {
@@ -66,8 +67,9 @@ final class OutcomePurge {
                                 && timestamp < endTimestamp
                                 && PurgedIds.isPurgeable(update.row())) {
                             batch.add(update);
+                            PurgedIds.createMarkers(update.row()).forEach(marker -> markers.add(new Update(marker, 1)));
                         }
-                        if (batch.size() == BATCH_ROW_COUNT) {
+                        if (markers.size() >= BATCH_ROW_COUNT) {
                             commitBatch();
                         }
                     });
@@ -79,14 +81,11 @@ final class OutcomePurge {
 
     /** Only a purge deletes such rows, and the keys of the markers keep two purges from deleting the same one. */
     private void commitBatch() {
-        List<Update> markers = batch.stream()
-                .map(update -> new Update(PurgedIds.createMarker(update.row()), 1))
-                .toList();
         try {
             SystemWrites.commitStatements(
                     coordinator,
                     List.of(
-                            SystemWrites.createInsertion(TABLE_ID, UpdateCursor.of(markers)),
+                            SystemWrites.createInsertion(TABLE_ID, UpdateCursor.of(List.copyOf(markers))),
                             SystemWrites.createDeletion(TABLE_ID, UpdateCursor.of(List.copyOf(batch)))),
                     createId(),
                     cancellation);
@@ -96,5 +95,6 @@ final class OutcomePurge {
                     : e;
         }
         batch.clear();
+        markers.clear();
     }
 }

@@ -54,13 +54,13 @@ final class OutcomeReader {
                 addKey.accept(id.getOutcomeTable(), id.encodeKey());
                 continue;
             }
+            if (id.isPermanent() && horizon.mayHaveMarkers()) {
+                addKey.accept(
+                        id.getOutcomeTable(), PurgedIds.computeMarkerId(request).encodeKey());
+            }
             for (TransactionId.Request rowId : listRowIds(request)) {
                 addKey.accept(id.getOutcomeTable(), rowId.encodeKey());
-                if (id.isPermanent() && horizon.mayHaveMarkers()) {
-                    addKey.accept(
-                            id.getOutcomeTable(),
-                            PurgedIds.computeMarkerId(rowId).encodeKey());
-                } else if (!id.isPermanent()
+                if (!id.isPermanent()
                         && services.snapshots()
                                 .mayPrecedeUpgrade(id.parseTimeMicros().orElseThrow())) {
                     addKey.accept(SystemTables.PERMANENT_OUTCOMES, rowId.encodeUntimedKey());
@@ -154,9 +154,7 @@ final class OutcomeReader {
             if (id instanceof TransactionId.Request request
                     && id.isPermanent()
                     && !outcomes.containsKey(id)
-                    && listRowIds(request).stream()
-                            .map(PurgedIds::computeMarkerId)
-                            .anyMatch(outcomes::containsKey)) {
+                    && outcomes.containsKey(PurgedIds.computeMarkerId(request))) {
                 throw OutcomeErrors.createTooOld(id).toException();
             }
         }

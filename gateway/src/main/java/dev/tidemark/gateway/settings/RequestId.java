@@ -19,6 +19,11 @@ final class RequestId {
     private boolean coversPipeline;
     private boolean precedesStatement;
     private boolean precedesWrite;
+
+    /** Whether the current pipeline has assigned this id outside a block. */
+    private boolean isAssignedInPipeline;
+
+    /** Whether the current pipeline has ended a block, and no write has followed. */
     private boolean hasEndedBlock;
 
     /** The text of the first statement that the current pipeline has bound under this id. */
@@ -37,6 +42,7 @@ final class RequestId {
         this.text = TransactionId.Request.parse(text).text();
         this.local = local;
         this.coversPipeline = !isInBlock;
+        this.isAssignedInPipeline = !isInBlock;
     }
 
     String getText() {
@@ -54,6 +60,7 @@ final class RequestId {
     boolean beginStatement(boolean isWrite) {
         precedesStatement = true;
         precedesWrite |= isWrite;
+        hasEndedBlock &= !isWrite;
         return !isWrite || repeatedText == null;
     }
 
@@ -94,7 +101,8 @@ final class RequestId {
 
     /** Returns whether the id outlasts the pipeline that is ending. */
     boolean endPipeline(TransactionPosition position) {
-        boolean namesOpenBlock = position.isInBlock() && (!hasEndedBlock || position.hasUncommittedWrite());
+        boolean namesOpenBlock = position.isInBlock() && (isAssignedInPipeline || !hasEndedBlock);
+        isAssignedInPipeline = false;
         coversPipeline = !position.isInBlock();
         hasEndedBlock = false;
         firstText = null;

@@ -59,6 +59,7 @@ class OutcomeRetentionTest {
     private static void verifyPurge(TestCluster cluster, WireClient client) {
         submit(client, "pipeline", INCREMENT + ";" + INCREMENT);
         submit(client, "many", (INCREMENT + ";").repeat(2_500));
+        submit(client, "shipment/65", INCREMENT);
         String time = client.queryRow("SELECT now()");
         submit(client, "recent", INCREMENT);
         String purge = "SELECT retained_since FROM tidemark.purge_outcomes('" + time + "')";
@@ -83,7 +84,14 @@ class OutcomeRetentionTest {
             }
             assertThat(lookUp(client, "unused" + purgeCount)).isEqualTo("not_committed");
         }
-        assertThat(submit(client, "new", INCREMENT + " RETURNING total")).contains("D(2507)");
+        assertThat(submit(client, "new", INCREMENT + " RETURNING total")).contains("D(2508)");
+
+        // These ids are unused, but each is in a block of 64 numbers whose first id is purged.
+        assertThat(lookUp(client, "shipment/66")).isEqualTo("not_committed");
+        for (String unused : List.of("shipment/67", "shipment/128", "many/2501")) {
+            assertThat(submit(client, unused, INCREMENT)).as(unused).endsWith("C(UPDATE 1) Z(I)");
+        }
+        assertThat(submit(client, "shipment/65", INCREMENT)).endsWith("E(TM003) Z(I)");
     }
 
     private static String submit(WireClient client, String requestId, String sql) {

@@ -3,10 +3,13 @@ package dev.tidemark.systemtests.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
+import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resubmissions that are incomplete, chained or framed differently, and what a look-up says about them. */
 class ResubmissionTest extends ProtocolFixture {
@@ -83,6 +86,26 @@ class ResubmissionTest extends ProtocolFixture {
         assertThat(observer.queryRow("SELECT status, row_counts FROM tidemark.outcome('" + id + "')"))
                 .isEqualTo("committed,{0,1}");
         assertThat(readTable()).isEqualTo("0=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN; %s; SAVEPOINT s; %s; ROLLBACK TO s; COMMIT AND CHAIN",
+                "%s; DELETE FROM t WHERE id < 0; BEGIN; %s; ROLLBACK; BEGIN",
+                "BEGIN; %s; %s; ROLLBACK AND CHAIN"
+            })
+    void resumesRequestAfterBlockWhoseWritesWereUndone(String undoneBlockFormat) throws Exception {
+        String prefix =
+                undoneBlockFormat.formatted(setId, formatInsert(9)) + ";" + formatInsert(1) + "; COMMIT AND CHAIN";
+        assertThat(client.runQuery(prefix)).doesNotContain("E(");
+        client.runQuery("ROLLBACK");
+        String response = client.runQuery(prefix + ";" + formatInsert(2) + "; COMMIT");
+        client.runQuery("ROLLBACK");
+        ExpectedFailure.expectFailure("resubmission after an undone block", () -> {
+            assertThat(response).doesNotContain("E(");
+            assertThat(readTable()).isEqualTo("0=0 1=0 2=0");
+        });
     }
 
     @Test
