@@ -8,4 +8,4 @@
 
 **Fix.** An overload for `timestamp`.
 
-**Test.** The last line of `select-lists.sql` in `ScriptedStatementTest`.
+**Test.** `select-lists.sql` in `ScriptedStatementTest`.

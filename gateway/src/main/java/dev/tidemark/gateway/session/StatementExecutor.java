@@ -145,7 +145,13 @@ final class StatementExecutor {
                     results.sendRows(portal, List.of(row), maxRowCount, getZone());
                 } else {
                     applySettingChanges(compiled, query.plan().outputWidth(), context);
-                    submitQuery(portal, query.asOf(), context, position, sender);
+                    ZoneId changedZone = getZone();
+                    submitQuery(
+                            portal,
+                            query.asOf(),
+                            context,
+                            position,
+                            (result, _) -> results.sendResult(portal, result, maxRowCount, changedZone));
                 }
             }
             case Action.Write _, Action.Truncate _ -> submitWrite(portal, context, sender);

@@ -85,8 +85,8 @@ final class CallBinder {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + clause.name());
         }
-        List<Column> columns =
-                clause.requireDeferred().addSetFunction(context.getFunctions().resolveSetFunction(name, arguments));
+        ResolvedCall call = context.getFunctions().resolveSetFunction(name, arguments);
+        List<Column> columns = clause.requireDeferred().addSetFunction(call.function(), call.arguments(), call.types());
         return columns.size() == 1 ? columns.getFirst() : new Expression.Tuple(List.copyOf(columns), SqlType.RECORD);
     }
 

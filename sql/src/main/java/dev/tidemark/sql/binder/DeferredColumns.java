@@ -10,7 +10,6 @@ import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.ConstantFolder;
-import dev.tidemark.sql.function.ResolvedCall;
 import dev.tidemark.sql.function.SetFunctions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Decorrelator;
@@ -78,16 +77,16 @@ final class DeferredColumns {
                 .getFirst();
     }
 
-    /** Defers {@code call} and returns its columns. Equal calls share them, so a key that repeats a call of the select list is that call. */
-    List<Column> addSetFunction(ResolvedCall call) {
+    /** Defers a call of {@code function} and returns its columns. Equal calls share them, so a key that repeats a call of the select list is that call. */
+    List<Column> addSetFunction(String function, List<Expression> arguments, List<SqlType> types) {
         return listSetFunctions().stream()
-                .filter(known -> known.function().equals(call.function())
-                        && known.arguments().equals(call.arguments()))
+                .filter(known ->
+                        known.function().equals(function) && known.arguments().equals(arguments))
                 .map(Relation.FlatMap::columns)
                 .findFirst()
                 .orElseGet(() -> {
-                    List<Column> columns = context.getPlanning().createColumns(call.types());
-                    addOperator(new Relation.FlatMap(Relation.UNIT, call.function(), call.arguments(), false, columns));
+                    List<Column> columns = context.getPlanning().createColumns(types);
+                    addOperator(new Relation.FlatMap(Relation.UNIT, function, arguments, false, columns));
                     return columns;
                 });
     }

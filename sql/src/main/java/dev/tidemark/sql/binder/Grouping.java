@@ -2,6 +2,7 @@ package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -30,6 +31,7 @@ final class Grouping {
     private final Set<Integer> rewrittenIds = new HashSet<>();
     private Relation input = Relation.UNIT;
     private BitSet inputIds = new BitSet();
+    private List<Relation.FlatMap> keySetFunctions = List.of();
     private List<AggregateCall.Ordering> inputOrder = List.of();
 
     Grouping(BindContext context, DeferredColumns deferred, FromBinder.Source source) {
@@ -62,7 +64,8 @@ final class Grouping {
     /** Sets the rows to group, after all aggregates have been added. */
     void setInput(Relation rows, List<Expression> keys) {
         BitSet aggregateIds = getAggregateIds();
-        Relation expanded = deferred.attachSetFunctions(rows, deferred.findSetFunctions(keys));
+        keySetFunctions = deferred.findSetFunctions(keys);
+        Relation expanded = deferred.attachSetFunctions(rows, keySetFunctions);
         RowOrders.Ordered ordered = aggregates.keySet().stream().anyMatch(AggregateCall::followsInputOrder)
                 ? context.getRowOrders().deriveTotalOrder(expanded)
                 : new RowOrders.Ordered(expanded, List.of());
@@ -96,6 +99,15 @@ final class Grouping {
             return Expressions.mapChildren(expression, this::rewrite);
         }
         if (inputIds.get(column.index()) && !keysByExpression.containsValue(column)) {
+            for (Relation.FlatMap call : keySetFunctions) {
+                if (call.columns().contains(column)) {
+                    // The call is only a part of a key, so this copy of it is evaluated for the groups.
+                    List<SqlType> types =
+                            call.columns().stream().map(Column::type).toList();
+                    return rewrite(deferred.addSetFunction(call.function(), call.arguments(), types)
+                            .get(call.columns().indexOf(column)));
+                }
+            }
             if (!isDeterminedByKeys(input, column)) {
                 throw createUngroupedError(column);
             }

@@ -74,10 +74,11 @@ final class Windows {
         }
         ExpressionBinder binder =
                 new ExpressionBinder(context, outer.getScope(), Clause.createRowClause("a window function", deferred));
-        Window window = new Window(
-                Relations.mapAll(binder.bindAll(node.partitionKeys()), context::resolveUnknown),
-                binder.bindOrder(node.order()));
+        // As in PostgreSQL, the arguments, the order and the partition keys type a parameter in this order.
         List<Expression> arguments = binder.bindAll(call.arguments());
+        List<AggregateCall.Ordering> order = binder.bindOrder(node.order());
+        Window window =
+                new Window(Relations.mapAll(binder.bindAll(node.partitionKeys()), context::resolveUnknown), order);
         Call bound;
         if (Functions.isAggregate(call.name().name())) {
             ResolvedCall resolved =

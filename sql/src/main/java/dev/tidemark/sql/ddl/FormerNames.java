@@ -139,6 +139,11 @@ final class FormerNames {
         return proposals;
     }
 
+    /** Returns whether {@code proposal} renames an object whose current name is in the text, so that the text does not require the rename. */
+    boolean takesNameInText(Map<StoredColumn, String> proposal) {
+        return proposal.keySet().stream().anyMatch(this::isInText);
+    }
+
     private static boolean shareNamespace(StoredColumn first, StoredColumn second) {
         return first.position() == TABLE
                 ? second.position() == TABLE

@@ -44,9 +44,18 @@ final class ViewReplanner {
     private @Nullable List<StatementContext> contexts;
     private boolean requiresEqualTerms;
 
-    /** A new form of the view, whose storage has the ids below {@code nextId}. */
+    /**
+     * A new form of the view, whose storage has the ids below {@code nextId}.
+     *
+     * @param hasDoubtfulNames whether it assumes a rename that the text does not require, or one that leaves a stored column unread
+     */
     record Candidate(
-            ViewDefinition view, int nextId, boolean hasCurrentNames, int differenceCount, int subplanDifferenceCount) {
+            ViewDefinition view,
+            int nextId,
+            boolean hasCurrentNames,
+            boolean hasDoubtfulNames,
+            int differenceCount,
+            int subplanDifferenceCount) {
         boolean isExact() {
             return differenceCount == 0 && subplanDifferenceCount == 0;
         }
@@ -77,7 +86,7 @@ final class ViewReplanner {
             Map<StoredColumn, String> proposal = proposals.removeFirst();
             try {
                 if (triedProposals.add(proposal)) {
-                    addCandidates(names.createCatalog(proposal), proposal.isEmpty());
+                    addCandidates(names.createCatalog(proposal), proposal.isEmpty(), names.takesNameInText(proposal));
                 }
             } catch (SqlException e) {
                 e.throwIfAbort();
@@ -91,7 +100,7 @@ final class ViewReplanner {
         return selectCandidate(proposals.isEmpty());
     }
 
-    /** A plan with other terms is the result of a fix, unless another reading of the text comes as close or was not tried. */
+    /** A plan with other terms is the result of a fix, unless its names are in doubt, or another reading comes as close or was not tried. */
     private Candidate selectCandidate(boolean triedAllProposals) {
         candidates.sort(Comparator.comparingInt(Candidate::differenceCount)
                 .thenComparing(candidate -> !candidate.isExact())
@@ -105,7 +114,7 @@ final class ViewReplanner {
             return best;
         }
         if (candidates.stream().skip(1).anyMatch(other -> isRival(other, best))
-                || (requiresEqualTerms && best.differenceCount() > 0)
+                || ((requiresEqualTerms || best.hasDoubtfulNames()) && best.differenceCount() > 0)
                 || !(triedAllProposals || best.hasCurrentNames())) {
             throw createAmbiguityError();
         }
@@ -132,7 +141,7 @@ final class ViewReplanner {
                 "the names, the time or the settings with which it was created cannot be inferred from its stored plan");
     }
 
-    private void addCandidates(Catalog formerCatalog, boolean hasCurrentNames) {
+    private void addCandidates(Catalog formerCatalog, boolean hasCurrentNames, boolean takesNameInText) {
         BindContext context = new BindContext(formerCatalog, systemCatalog, List.of());
         ViewDefinition bound = ViewEditor.planDefinition(
                 context,
@@ -159,6 +168,8 @@ final class ViewReplanner {
                         view,
                         nextId.get(),
                         hasCurrentNames,
+                        takesNameInText
+                                || !(hasCurrentNames || terms.listColumns().containsAll(storedColumns)),
                         terms.countDifferences(storedTerms),
                         terms.countSubplanDifferences(storedTerms)));
             }

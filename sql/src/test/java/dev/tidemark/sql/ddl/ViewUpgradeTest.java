@@ -1,6 +1,7 @@
 package dev.tidemark.sql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.binder.SystemCatalog;
@@ -86,6 +87,30 @@ class ViewUpgradeTest {
         fixture.applyDdl("ALTER TABLE items RENAME TO old_items; ALTER TABLE owners RENAME TO old_owners");
 
         assertUpgradeKeepsPlans(fixture, firstTable);
+    }
+
+    /** A plan of 0.2.0 can read columns that its text does not name. Taking one of them for {@code id} would explain that. */
+    @Test
+    void assumesNoRenameThatTheStoredPlanDoesNotConfirm() {
+        PlannerFixture fixture = createViews("SELECT id FROM items WHERE cost > 0 AND price > 0");
+
+        upgrade(fixture, text -> text.replace(" AND price > 0", ""));
+
+        assertThat(findView(fixture, "stored").planningError()).contains("cannot be inferred");
+    }
+
+    /** Expected to fail: this is the known issue K99, and the outer assertion passes only while it is open. */
+    @Test
+    void keepsAViewAfterARenameAndADroppedIndexIsExpectedToFail() {
+        PlannerFixture fixture = new PlannerFixture().applyDdl(TABLES + """
+                CREATE INDEX by_cost ON items (cost); CREATE INDEX ON items (price);
+                CREATE MATERIALIZED VIEW stored AS SELECT id FROM items WHERE cost = 1 OR price = 5;
+                DROP INDEX by_cost; ALTER TABLE items RENAME cost TO expense""");
+
+        upgrade(fixture, UnaryOperator.identity());
+
+        String error = findView(fixture, "stored").planningError();
+        assertThatThrownBy(() -> assertThat(error).isNull()).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -16,6 +16,8 @@ PREPARE in_subquery AS SELECT $1::date IN (SELECT $1::timestamp)
 EXECUTE in_subquery('2025-03-04 07:21')
 PREPARE in_returning AS UPDATE visits SET day = $1 WHERE id = 1 RETURNING day, $1::timestamp
 EXECUTE in_returning('2025-03-04 07:22')
+PREPARE in_window AS SELECT sum((at < $1)::int) OVER (PARTITION BY day <= $1) FROM visits
+EXECUTE in_window('2025-03-04 23:00')
 PREPARE cast_first AS INSERT INTO visits (id, at, day) VALUES (3, $1::timestamp, $1) RETURNING at, day
 EXECUTE cast_first('2025-03-04 07:23')
 PREPARE same_type AS INSERT INTO visits (id, number) VALUES ($1, $1) RETURNING id, number

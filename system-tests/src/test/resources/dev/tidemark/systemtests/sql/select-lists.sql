@@ -52,3 +52,6 @@ RESET app.dock
 SELECT current_setting('app.dock')
 SET TIME ZONE 'Europe/Berlin'
 SELECT age(at) = age(current_date::timestamp, at), age(at::date) = age(current_date, at::date) FROM (VALUES (timestamp '2023-03-26 02:15')) v (at)
+SELECT unnest(sizes) + 1, unnest(sizes), count(*) FROM loads GROUP BY 1, sizes
+SELECT unnest(sizes) + 1, unnest(sizes), count(*) FROM loads GROUP BY 1
+SELECT set_config('TimeZone', 'Asia/Tokyo', false), (SELECT max(timestamptz '2025-01-01 00:00+00') FROM loads)
