@@ -99,7 +99,7 @@ class ViewUpgradeTest {
         assertThat(findView(fixture, "stored").planningError()).contains("cannot be inferred");
     }
 
-    /** Expected to fail: this is the known issue K99, and the outer assertion passes only while it is open. */
+    /** Expected to fail: this is the known issue K96, and the outer assertion passes only while it is open. */
     @Test
     void keepsAViewAfterARenameAndADroppedIndexIsExpectedToFail() {
         PlannerFixture fixture = new PlannerFixture().applyDdl(TABLES + """

@@ -114,7 +114,9 @@ class ReleaseCompatibilityTest {
     private TestCluster startOnDamagedFiles(String name) throws Exception {
         ReleaseArchive files = new ReleaseArchive(directory);
         files.unpackFiles(ReleaseArchive.ARCHIVE_DIRECTORY.resolve("damaged").resolve(name + ".tar.gz"));
-        return files.startCluster();
+        TestCluster cluster = files.startCluster();
+        cluster.allowDamagedTables();
+        return cluster;
     }
 
     private static void waitForLogMessages(TestCluster cluster, String... messages) {

@@ -33,6 +33,9 @@ public final class CheckpointRollback {
         if (manifest.horizon().purgeTimestamp() > state.purgeTimestamp()) {
             return "outcomes were purged afterwards";
         }
+        if (manifest.horizon().rowExpiryTimestamp() > state.expiryTimestamp()) {
+            return "outcomes have expired that the log still retains";
+        }
         for (TableDefinition table : state.catalog().tables().values()) {
             if (!manifest.catalog().tables().containsKey(table.id())) {
                 return "table " + table.name() + " was dropped afterwards";

@@ -81,6 +81,19 @@ class CheckpointRollbackTest {
     }
 
     @Test
+    void refusesIfOutcomesThatTheSurvivingLogRetainsHaveExpired() throws IOException {
+        TestLog log = new TestLog(1);
+        log.appendEntry(TestSchema.createCatalogChange(TestSchema.TOTALS));
+        ClusterState state = computeState(log);
+        log.appendEntry(new ControlRecord.RetentionAdvanced(0, 0, state.expiryTimestamp() + 61_000_000, 0));
+        try (TestReplica replica = new TestReplica()) {
+            log.applyTo(replica.getReplica());
+
+            assertThat(replica.tryRollBack(state)).contains("outcomes have expired");
+        }
+    }
+
+    @Test
     void refusesIfATableWasDropped() throws IOException {
         TestLog log = new TestLog(1);
         log.appendEntry(TestSchema.createCatalogChange(TestSchema.TOTALS));

@@ -1,4 +1,4 @@
-# K99: the upgrade refuses some views that worked
+# K96: the upgrade refuses some views that worked
 
 **Found by** the independent tester of the fixes to views, a model.
 

@@ -1,0 +1,11 @@
+# K93: global replacement and two jsonb operators ignore timeouts
+
+**Found by** the independent tester of the fixes to views, a model.
+
+**Symptom.** `regexp_replace(..., 'g')` ran for 35 s under a timeout of 1 s, and `?|` and `-` of `jsonb` for 5 to 9 s. They are siblings of K74.
+
+**Cause.** Each takes quadratic time, and none polls the cancellation between its steps.
+
+**Open.** No fix has been attempted.
+
+**Test.** An expected failure in `KnownExpressionIssuesTest`.
