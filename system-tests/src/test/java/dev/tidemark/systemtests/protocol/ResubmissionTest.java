@@ -102,7 +102,7 @@ class ResubmissionTest extends ProtocolFixture {
         client.runQuery("ROLLBACK");
         String response = client.runQuery(prefix + ";" + formatInsert(2) + "; COMMIT");
         client.runQuery("ROLLBACK");
-        ExpectedFailure.expectFailure("resubmission after an undone block", () -> {
+        ExpectedFailure.expectFailure("K94", () -> {
             assertThat(response).doesNotContain("E(");
             assertThat(readTable()).isEqualTo("0=0 1=0 2=0");
         });
