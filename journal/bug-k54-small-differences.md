@@ -8,4 +8,6 @@
 
 **Fix.** Each follows PostgreSQL. A query that reads a table has one context for all columns, so it fails with 0A000 if a `set_config` before its last column changes a setting that it reads.
 
+The first version metered each column by itself, so 100 large columns exhausted the heap in `OverloadTest`. They are counted together again.
+
 **Test.** `select-lists.sql` in `ScriptedStatementTest`, which differs from PostgreSQL without the fix. `CopyReaderTest.numericEscapesAreUtf8BytesInEveryFileEncoding`.

@@ -8,6 +8,7 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.value.ValueMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +48,12 @@ public final class LocalQuery {
 
     /** {@code afterColumn} receives the index and the context of each evaluated column, and returns the context of the next one. */
     public Row evaluateRow(
+            StatementContext context, BiFunction<Integer, StatementContext, StatementContext> afterColumn) {
+        // One evaluation of the meter counts all columns together.
+        return ValueMeter.evaluate(this::evaluateColumns, context, afterColumn);
+    }
+
+    private Row evaluateColumns(
             StatementContext context, BiFunction<Integer, StatementContext, StatementContext> afterColumn) {
         Row row = Row.EMPTY;
         for (Evaluator projection : projections) {
