@@ -65,4 +65,5 @@ that no acknowledged entry is lost, no rejected one is applied, no read is stale
 `LogFaultTest` once failed with two lost entries, 18191 and 18192, on five replicas. The test stopped its writer without waiting for
 the appends in flight, copied the history, and then compared it with the live set of acknowledgments. The writer appends in pairs. The last
 leader had started at timestamp 17318, 0.9 s before the test ended, which at about 1,000 entries per second makes these the last pair.
-Acknowledgments are not logged, so this is an inference. The test now waits until every append has an answer, with the same assertions.
+Acknowledgments were not recorded then, so this is an inference. The test now waits until every append has an answer, with the same assertions.
+It also records the replica, term, time and phase of each acknowledgment, and prints them for a lost entry, so another report can be decided.

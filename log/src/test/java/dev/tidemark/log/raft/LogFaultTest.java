@@ -3,6 +3,7 @@ package dev.tidemark.log.raft;
 import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.log.AppendResult;
@@ -13,6 +14,7 @@ import dev.tidemark.log.feed.RemoteLogFeed;
 import dev.tidemark.transport.NodeAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -42,7 +44,7 @@ class LogFaultTest {
     @TempDir
     Path directory;
 
-    private final Set<Long> acknowledged = ConcurrentHashMap.newKeySet();
+    private final Map<Long, Acknowledgment> acknowledged = new ConcurrentHashMap<>();
     private final Set<Long> rejected = ConcurrentHashMap.newKeySet();
     private final Map<Long, LogCluster.Replica> pendingAppends = new ConcurrentHashMap<>();
     private final List<Long> delivered = Collections.synchronizedList(new ArrayList<>());
@@ -53,6 +55,10 @@ class LogFaultTest {
     private final Map<NodeAddress, Path> oldDisks = new HashMap<>();
     private volatile boolean isWriting = true;
     private volatile boolean isFollowing = true;
+    private volatile String phase = "start";
+
+    /** The {@code phase} of the test tells a loss from an acknowledgment that arrived during the final check. */
+    private record Acknowledgment(NodeAddress replica, long term, String phase, Instant time) {}
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
@@ -64,8 +70,10 @@ class LogFaultTest {
                 executor.execute(() -> runFollower(cluster));
                 Random random = new Random(SEED);
                 for (int index = 0; index < FAULT_COUNT; index++) {
+                    phase = "fault " + index;
                     injectFault(cluster, random);
                 }
+                phase = "after the faults";
                 int countBefore = acknowledged.size();
                 waitUntil("progress after the faults", () -> acknowledged.size() > countBefore + 10);
                 isWriting = false;
@@ -88,9 +96,12 @@ class LogFaultTest {
                 () -> cluster.listRunningReplicas().stream()
                         .allMatch(replica ->
                                 replica.stateMachine().getTimestamps().equals(List.copyOf(delivered))));
+        phase = "final check";
         Set<Long> history = Set.copyOf(delivered);
         assertThat(violations).isEmpty();
-        assertThat(Sets.difference(acknowledged, history)).as("lost entries").isEmpty();
+        assertThat(Maps.filterKeys(acknowledged, timestamp -> !history.contains(timestamp)))
+                .as("lost entries")
+                .isEmpty();
         assertThat(Sets.intersection(rejected, history))
                 .as("rejected entries that were applied")
                 .isEmpty();
@@ -154,10 +165,12 @@ class LogFaultTest {
 
     private void appendEntry(LogCluster.Replica replica, LogEntry entry) {
         pendingAppends.put(entry.lastTimestamp(), replica);
+        long term = replica.stateMachine().getLeadingTerm();
         replica.appendEntry(entry).thenAccept(result -> {
             switch (result) {
                 case AppendResult.Committed() -> {
-                    acknowledged.add(entry.lastTimestamp());
+                    acknowledged.put(
+                            entry.lastTimestamp(), new Acknowledgment(replica.address(), term, phase, Instant.now()));
                     lastObservedTimestamp.accumulateAndGet(entry.lastTimestamp(), Math::max);
                 }
                 case AppendResult.Mismatch() -> rejected.add(entry.lastTimestamp());
