@@ -5,8 +5,9 @@ import org.slf4j.LoggerFactory;
 
 /** Stops the process when it can no longer trust its own state, such as after a failed fsync or a broken invariant. */
 public final class FailStop {
+    public static final int EXIT_STATUS = 70;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(FailStop.class);
-    private static final int EXIT_STATUS = 70;
 
     private FailStop() {}
 

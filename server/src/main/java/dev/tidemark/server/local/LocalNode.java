@@ -40,8 +40,10 @@ public record LocalNode(Path clusterDirectory, int id) {
         return getFile("logs", ".log");
     }
 
+    /** The pid file stays locked until the process exits, but may have been deleted; the data directory has a lock too. */
     public Optional<ProcessHandle> findProcess() {
-        return ProcessLock.findOwner(getPidFile());
+        return ProcessLock.findOwner(getPidFile())
+                .or(() -> ProcessLock.findOwner(getDataDirectory().resolve(ProcessLock.DIRECTORY_LOCK_NAME)));
     }
 
     /** Starts the processes of {@code nodes}, and returns when {@link #findProcess} finds them. */

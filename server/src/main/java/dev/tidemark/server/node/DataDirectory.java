@@ -44,7 +44,7 @@ final class DataDirectory implements AutoCloseable {
         FilePermissions.createPrivateDirectory(config.dataDirectory());
         DataDirectory directory = new DataDirectory(
                 config.dataDirectory(),
-                ProcessLock.acquire(config.dataDirectory().resolve("lock"), LOCK_TIMEOUT));
+                ProcessLock.acquire(config.dataDirectory().resolve(ProcessLock.DIRECTORY_LOCK_NAME), LOCK_TIMEOUT));
         try {
             directory.checkIdentity(config);
             directory.checkWorkerLogId();

@@ -7,6 +7,7 @@ import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -54,7 +55,13 @@ public final class NodeCommand implements Callable<Integer> {
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
         HugePages.startCollapsing();
         ThreadScheduling.markInteractive();
-        NodeServer node = new NodeServer(config);
+        NodeServer node;
+        try {
+            node = new NodeServer(config);
+        } catch (IOException | UncheckedIOException failure) {
+            System.err.println("tidemark: the node cannot start: " + failure);
+            return FailStop.EXIT_STATUS;
+        }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
         new CountDownLatch(1).await();
         return 0;

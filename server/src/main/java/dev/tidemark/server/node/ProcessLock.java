@@ -23,6 +23,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * a plain pid file it is not confused by a reused id.
  */
 public final class ProcessLock implements AutoCloseable {
+    /** The file that locks a data directory. */
+    public static final String DIRECTORY_LOCK_NAME = "lock";
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
     /** Keeps the channels reachable, as the garbage collector would close them. */

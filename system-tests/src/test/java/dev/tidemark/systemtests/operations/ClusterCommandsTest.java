@@ -9,6 +9,7 @@ import dev.tidemark.server.admin.NodeSummary;
 import dev.tidemark.server.local.Layout;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.node.NodeStatus;
+import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +97,37 @@ class ClusterCommandsTest {
             }
             cluster.startStoppedNodes();
             load.stopAndVerify();
+        }
+    }
+
+    @Test
+    void stopsANodeWhosePidFileWasDeleted() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            LocalNode node = cluster.getLocalCluster().getNode(1);
+            ProcessHandle process = node.findProcess().orElseThrow();
+            Files.delete(Objects.requireNonNull(node.loadConfig().pidFile()));
+            try {
+                cluster.runClusterCommand("stop").getSuccessfulOutput();
+                assertThatThrownBy(() -> cluster.connect(1).close()).hasMessageContaining("refused");
+            } finally {
+                process.destroyForcibly();
+            }
+        }
+    }
+
+    @Test
+    void fullDiskAtTheStartGivesTheExitStatusOfAFailedWrite() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            LocalNode node = cluster.getLocalCluster().getNode(1);
+            cluster.killNodes(1);
+            Path lockFile = node.getDataDirectory().resolve("lock");
+            Files.delete(lockFile);
+            Files.createSymbolicLink(lockFile, Path.of("/dev/full"));
+            CommandResult result = CommandResult.runTidemark(
+                    "node", "--config", cluster.getLocalCluster().getDirectory().resolve("conf/node-1.properties"));
+            Files.delete(lockFile);
+            assertThat(result.errorOutput()).contains("No space left on device");
+            assertThat(result.exitStatus()).isEqualTo(70);
         }
     }
 
