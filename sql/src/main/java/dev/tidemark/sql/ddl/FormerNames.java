@@ -1,5 +1,7 @@
 package dev.tidemark.sql.ddl;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
@@ -11,12 +13,15 @@ import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -137,6 +142,52 @@ final class FormerNames {
             }
         }
         return proposals;
+    }
+
+    /**
+     * Returns the extensions of {@code proposal}, under which the text binds with {@code terms}, by renames that cause no error. A name
+     * then means a column of an outer query, a natural join has other keys, or a whole row has other JSON keys.
+     */
+    List<Map<StoredColumn, String>> listRefinements(
+            Map<StoredColumn, String> proposal, PlanTerms terms, PlanTerms storedTerms) {
+        Map<StoredColumn, String> names = new LinkedHashMap<>();
+        objects.stream()
+                .filter(object -> object.position() != TABLE)
+                .forEach(column -> names.put(column, proposal.getOrDefault(column, getName(column))));
+        List<Map<StoredColumn, String>> renames = new ArrayList<>();
+        for (List<String> keys : terms.listOwnObjectKeys(storedTerms)) {
+            storedTerms.listOwnObjectKeys(terms).stream()
+                    .filter(storedKeys -> storedKeys.size() == keys.size())
+                    .forEach(storedKeys -> renames.addAll(listKeyRenames(names, keys, storedKeys)));
+        }
+        Set<String> formerNames = new TreeSet<>(Sets.union(textNames, Set.copyOf(names.values())));
+        Set<StoredColumn> boundColumns = Set.copyOf(terms.listColumns());
+        for (StoredColumn column : names.keySet()) {
+            if (boundColumns.contains(column)) {
+                renames.add(Map.of(column, "$" + column.tableId() + "_" + column.position()));
+            } else if (isRead(column)) {
+                formerNames.forEach(name -> renames.add(Map.of(column, name)));
+            }
+        }
+        return renames.stream()
+                .<Map<StoredColumn, String>>map(rename -> ImmutableMap.<StoredColumn, String>builder()
+                        .putAll(proposal)
+                        .putAll(rename)
+                        .buildKeepingLast())
+                .toList();
+    }
+
+    /** Returns, for each table, the renames that replace each of {@code keys} by the one at its index in {@code storedKeys}. */
+    private static Collection<Map<StoredColumn, String>> listKeyRenames(
+            Map<StoredColumn, String> names, List<String> keys, List<String> storedKeys) {
+        Map<Integer, Map<StoredColumn, String>> renames = new TreeMap<>();
+        names.forEach((column, name) -> {
+            int index = keys.indexOf(name);
+            if (index >= 0 && !storedKeys.get(index).equals(name)) {
+                renames.computeIfAbsent(column.tableId(), _ -> new HashMap<>()).put(column, storedKeys.get(index));
+            }
+        });
+        return renames.values();
     }
 
     /** Returns whether {@code proposal} renames an object whose current name is in the text, so that the text does not require the rename. */

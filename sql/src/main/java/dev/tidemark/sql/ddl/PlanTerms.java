@@ -13,6 +13,7 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -24,10 +25,15 @@ import org.jspecify.annotations.Nullable;
  * operation and of the terms of its operands. The set does not depend on access paths, projections or the order of joins.
  */
 final class PlanTerms {
+    private static final List<String> OBJECT_FUNCTIONS = List.of("json_build_object", "jsonb_build_object", "json_row");
+
     private final Set<Object> terms = new HashSet<>();
 
     /** The subplans without their access paths and storage. Unlike the terms, they tell any two meanings apart, but depend on the order of joins. */
     private final Set<Plan> subplans = new HashSet<>();
+
+    /** The constant keys of each JSON object that the plan builds. For a whole row, they are the names of its columns. */
+    private final Set<List<String>> objectKeys = new LinkedHashSet<>();
 
     /** The column at {@code position} of the table {@code tableId}. */
     record StoredColumn(int tableId, int position) {}
@@ -48,6 +54,11 @@ final class PlanTerms {
     /** Returns the number of subplans that only one of the two plans has. Only 0 proves that they have the same meaning. */
     int countSubplanDifferences(PlanTerms other) {
         return Sets.symmetricDifference(subplans, other.subplans).size();
+    }
+
+    /** Returns the keys of each JSON object that this plan builds and {@code other} does not. */
+    Set<List<String>> listOwnObjectKeys(PlanTerms other) {
+        return Sets.difference(objectKeys, other.objectKeys);
     }
 
     private Plan addSubplan(Plan plan) {
@@ -154,6 +165,13 @@ final class PlanTerms {
         if (expression instanceof Expression.Column column) {
             terms.add(columns.get(column.index()));
             return columns.get(column.index());
+        }
+        if (expression instanceof Expression.Call call
+                && OBJECT_FUNCTIONS.stream().anyMatch(call.function()::contains)) {
+            objectKeys.add(Lists.partition(call.arguments(), 2).stream()
+                    .map(member ->
+                            member.getFirst() instanceof Expression.Constant key ? String.valueOf(key.value()) : "")
+                    .toList());
         }
         String operation = switch (expression) {
             case Expression.Constant constant -> "constant " + constant.value();

@@ -43,6 +43,10 @@ final class ViewReplanner {
     private final List<Candidate> candidates = new ArrayList<>();
     private @Nullable List<StatementContext> contexts;
     private boolean requiresEqualTerms;
+    private @Nullable Binding closestBinding;
+
+    /** The result of binding the text under {@code proposal}, whose {@code terms} differ from the stored ones in {@code differenceCount}. */
+    private record Binding(Map<StoredColumn, String> proposal, PlanTerms terms, int differenceCount) {}
 
     /**
      * A new form of the view, whose storage has the ids below {@code nextId}.
@@ -86,7 +90,12 @@ final class ViewReplanner {
             Map<StoredColumn, String> proposal = proposals.removeFirst();
             try {
                 if (triedProposals.add(proposal)) {
-                    addCandidates(names.createCatalog(proposal), proposal.isEmpty(), names.takesNameInText(proposal));
+                    boolean isFirstBinding = closestBinding == null;
+                    addCandidates(names, proposal, names.takesNameInText(proposal), Integer.MAX_VALUE);
+                    if (isFirstBinding) {
+                        // A wrong exchange may come closer than the proposal that leads to the right names.
+                        refineClosestBinding(names);
+                    }
                 }
             } catch (SqlException e) {
                 e.throwIfAbort();
@@ -94,10 +103,30 @@ final class ViewReplanner {
                 names.listCorrections(proposal, e).reversed().forEach(proposals::addFirst);
             }
         }
+        refineClosestBinding(names);
         if (candidates.isEmpty() && firstError != null) {
             throw firstError;
         }
         return selectCandidate(proposals.isEmpty());
+    }
+
+    /** A difference that a further rename reduces is no result of a fix. Such a rename is doubtful, so it counts only if no difference remains. */
+    private void refineClosestBinding(FormerNames names) {
+        int differenceCount = Integer.MAX_VALUE;
+        while (closestBinding instanceof Binding closest
+                && closest.differenceCount() > 0
+                && closest.differenceCount() < differenceCount) {
+            differenceCount = closest.differenceCount();
+            for (Map<StoredColumn, String> refinement :
+                    names.listRefinements(closest.proposal(), closest.terms(), storedTerms)) {
+                try {
+                    addCandidates(names, refinement, true, differenceCount);
+                } catch (SqlException e) {
+                    // The text requires the name that this refinement removes.
+                    e.throwIfAbort();
+                }
+            }
+        }
     }
 
     /** A plan with other terms is the result of a fix, unless its names are in doubt, or another reading comes as close or was not tried. */
@@ -141,8 +170,11 @@ final class ViewReplanner {
                 "the names, the time or the settings with which it was created cannot be inferred from its stored plan");
     }
 
-    private void addCandidates(Catalog formerCatalog, boolean hasCurrentNames, boolean takesNameInText) {
-        BindContext context = new BindContext(formerCatalog, systemCatalog, List.of());
+    /** Adds the candidates of {@code proposal} that differ from the stored plan in fewer than {@code differenceLimit} terms. */
+    private void addCandidates(
+            FormerNames names, Map<StoredColumn, String> proposal, boolean isDoubtful, int differenceLimit) {
+        boolean hasCurrentNames = proposal.isEmpty();
+        BindContext context = new BindContext(names.createCatalog(proposal), systemCatalog, List.of());
         ViewDefinition bound = ViewEditor.planDefinition(
                 context,
                 selectColumns(new Binder(context).bindQuery(query)),
@@ -163,14 +195,17 @@ final class ViewReplanner {
                 view = MaterializedViews.planStorage(view, catalog, nextId::getAndIncrement, creation);
             }
             PlanTerms terms = new PlanTerms(view);
-            if (hasStoredColumns(view, terms)) {
+            int differenceCount = terms.countDifferences(storedTerms);
+            if (closestBinding == null || differenceCount < closestBinding.differenceCount()) {
+                closestBinding = new Binding(proposal, terms, differenceCount);
+            }
+            if (differenceCount < differenceLimit && hasStoredColumns(view, terms)) {
                 candidates.add(new Candidate(
                         view,
                         nextId.get(),
                         hasCurrentNames,
-                        takesNameInText
-                                || !(hasCurrentNames || terms.listColumns().containsAll(storedColumns)),
-                        terms.countDifferences(storedTerms),
+                        isDoubtful || !(hasCurrentNames || terms.listColumns().containsAll(storedColumns)),
+                        differenceCount,
                         terms.countSubplanDifferences(storedTerms)));
             }
         }

@@ -22,6 +22,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -87,6 +88,26 @@ class ViewUpgradeTest {
         fixture.applyDdl("ALTER TABLE items RENAME TO old_items; ALTER TABLE owners RENAME TO old_owners");
 
         assertUpgradeKeepsPlans(fixture, firstTable);
+    }
+
+    /** Each text still binds after the renames, but with another meaning. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT price FROM items WHERE owner_id NOT IN (SELECT id FROM owners) | owners RENAME id TO number
+            SELECT price FROM items WHERE EXISTS (SELECT FROM owners WHERE region = cost) | owners RENAME rank TO cost
+            SELECT price, region FROM items NATURAL JOIN owners | owners RENAME id TO number
+            SELECT price, region FROM items NATURAL JOIN owners | owners RENAME id TO number, items RENAME id TO code
+            SELECT price, region FROM items NATURAL JOIN owners | owners RENAME rank TO cost
+            SELECT to_jsonb(q) ->> 'rank' AS a FROM (SELECT * FROM owners) q | owners RENAME rank TO grade
+            SELECT row_to_json(o)::text AS a FROM (TABLE owners) o | owners RENAME rank TO grade, owners RENAME region TO area
+            SELECT to_jsonb(o) AS a FROM (TABLE owners) o | owners RENAME rank TO grade, owners RENAME region TO rank
+            SELECT to_jsonb(o) AS a FROM (TABLE owners) o | owners RENAME rank TO x, owners RENAME region TO rank, owners RENAME x TO region
+            """)
+    void keepsTheMeaningOfATextThatStillBinds(String definition, String renames) {
+        PlannerFixture fixture = createViews(definition);
+        Stream.of(renames.split(", ")).forEach(rename -> fixture.applyDdl("ALTER TABLE " + rename));
+
+        assertUpgradeKeepsPlans(fixture, renames);
     }
 
     /** A plan of 0.2.0 can read columns that its text does not name. Taking one of them for {@code id} would explain that. */
