@@ -18,10 +18,18 @@ could miss both, and each purge would have to rewrite all earlier hashes.
 Gateways read markers only once a purge has announced them, and the announcement changes the catalog's version so that no gateway can commit
 without knowing of it.
 
-A purge now takes a scan and a write for each id, and about 50 bytes of an id stay for good. Ids that release 0.3.0 has already purged left
-nothing behind, and still pass for new ones: no stored data tells the two apart, and refusing both would refuse every permanent id.
+A purge now takes a scan and a write for each id, and about 50 bytes of an id stay for good.
+
+## Ids that an earlier release has discarded
+
+Ids that 0.3.0 has purged, or 0.2.0 has expired, left only the horizon behind. In such a cluster a look-up of a permanent id without an outcome still fences it, but
+the fence is marked (`Outcome.isUnknown`): the look-up says `unknown`, and a write gets TM003. Earlier fences keep their answer. The cost is that a new permanent id no longer
+reads `not_committed` there; a client that knows when it first sent the id can compare that time with `retained_since`.
+
+A resubmission without a look-up still commits again, and no fix is possible. A history that purged `a` and one that purged `b` leave the same stored data, and each
+id is new in the other history. Refusing the purged id therefore means refusing every new permanent id, for good.
 
 ## Test
 
-`OutcomeRetentionTest`.
-`KnownUpgradeIssuesTest.idThatAnEarlierReleaseHasPurgedIsNotReportedAsUncommitted` is expected to fail.
+`OutcomeRetentionTest` and `EarlierBackupTest`.
+`KnownRestoreIssuesTest.idThatAnEarlierReleaseHasPurgedCannotCommitAgain` is expected to fail.

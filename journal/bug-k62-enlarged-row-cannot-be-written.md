@@ -7,4 +7,4 @@ Found by the independent tester of commit, a model.
 - **Fix.** It applies to new rows, and only if they are larger than the row that they replace.
 - **Cost.** None known.
 - **Test.** `TransactionScenarioTest.rowThatAddedColumnHasEnlargedCanBeUpdatedAndDeleted`.
-- **Open.** A restore inserts such a row as a new one, and fails. `KnownRestoreIssuesTest.restoresARowThatAnAddedColumnHasEnlarged` is expected to fail.
+- **Restore.** It inserted such a row as a new one, and failed. Its tables now have the kind `RESTORING`, which clients cannot name and to which the limit does not apply. See `RestoreTest.restoresAnEnlargedRowAndARowThatFailsAView`.

@@ -127,7 +127,8 @@ public final class Gateway implements AutoCloseable {
             MeterRegistry meters) {
         SessionRegistry registry = new SessionRegistry(options.nodeId(), options.maxSessionCount(), meters);
         SessionDirectory directory = new SessionDirectory(registry, transport, coordinator::getTopology);
-        UserDirectory users = new UserDirectory(options.initialUser(), options.passwordRequired());
+        UserDirectory users =
+                new UserDirectory(options.initialUser(), options.passwordRequired(), options.clusterSecret());
         registry.watchDroppedUsers(users, coordinator::getCatalog);
         SystemRelations systemRelations = SystemRelations.create(coordinator, directory, leader, users);
         PlanCache planCache = new PlanCache(

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param tlsContext if present, every session must use TLS
  * @param passwordRequired whether a user without a password is refused
  * @param initialUser the administrator of a cluster whose catalog has no users yet
+ * @param clusterSecret returns, once the coordinator is ready, a random value that all gateways share and no client can read
  */
 public record GatewayOptions(
         int nodeId,
@@ -24,7 +26,8 @@ public record GatewayOptions(
         @Nullable SslContext tlsContext,
         boolean passwordRequired,
         UserDefinition initialUser,
-        int maxSessionCount) {
+        int maxSessionCount,
+        Supplier<String> clusterSecret) {
     public static final int DEFAULT_MAX_SESSION_COUNT = 20_000;
 
     /** The administrator {@code tidemark}, who has no password. */
@@ -51,7 +54,8 @@ public record GatewayOptions(
                 null,
                 false,
                 DEFAULT_USER,
-                DEFAULT_MAX_SESSION_COUNT);
+                DEFAULT_MAX_SESSION_COUNT,
+                () -> "");
     }
 
     /** Loads a PEM certificate chain and its PKCS #8 private key. */

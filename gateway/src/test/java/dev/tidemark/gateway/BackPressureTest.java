@@ -200,7 +200,8 @@ class BackPressureTest extends GatewayFixture {
     void refusesSessionAboveLimit() {
         GatewayOptions defaults = GatewayOptions.createLoopback(2, 0);
         Gateway small = startGateway(
-                new GatewayOptions(2, defaults.listenAddress(), null, false, defaults.initialUser(), 1),
+                new GatewayOptions(
+                        2, defaults.listenAddress(), null, false, defaults.initialUser(), 1, defaults.clusterSecret()),
                 Admission.createDefault(coordinator.resources.memory(), meters));
         WireClient first = connectTo(small);
         assertThat(openSocket(small).addStartup().readUntilReady()).isEqualTo("E(53300) EOF");

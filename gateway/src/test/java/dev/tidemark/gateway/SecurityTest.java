@@ -63,7 +63,13 @@ class SecurityTest extends GatewayFixture {
                 new UserDefinition("tidemark", UserDefinition.Role.ADMINISTRATOR, initialVerifier.toString(), Map.of());
         return startGateway(
                 new GatewayOptions(
-                        nodeId, GatewayOptions.createLoopback(nodeId, 0).listenAddress(), tls, true, administrator, 10),
+                        nodeId,
+                        GatewayOptions.createLoopback(nodeId, 0).listenAddress(),
+                        tls,
+                        true,
+                        administrator,
+                        10,
+                        () -> "secret"),
                 Admission.createDefault(coordinator.resources.memory(), meters));
     }
 
@@ -115,12 +121,19 @@ class SecurityTest extends GatewayFixture {
         ScramVerifier samePublicPart =
                 new ScramVerifier(verifier.iterationCount(), verifier.salt(), other.storedKey(), other.serverKey());
         assertThat(getDecoySalt(samePublicPart, "missing")).isNotEqualTo(salt);
+        assertThat(getDecoySalt(verifier, "missing", "other secret")).isNotEqualTo(salt);
     }
 
     private static Bytes getDecoySalt(ScramVerifier initialVerifier, String userName) {
+        return getDecoySalt(initialVerifier, userName, "secret");
+    }
+
+    private static Bytes getDecoySalt(ScramVerifier initialVerifier, String userName, String clusterSecret) {
         UserDefinition administrator =
                 new UserDefinition("tidemark", UserDefinition.Role.ADMINISTRATOR, initialVerifier.toString(), Map.of());
-        return new UserDirectory(administrator, true).createDecoy(userName).salt();
+        return new UserDirectory(administrator, true, () -> clusterSecret)
+                .createDecoy(userName)
+                .salt();
     }
 
     @Test
@@ -186,8 +199,8 @@ class SecurityTest extends GatewayFixture {
     void refusesNonLoopbackAddressWithoutCredentials() throws IOException {
         InetSocketAddress documentationAddress =
                 new InetSocketAddress(InetAddress.getByAddress(new byte[] {(byte) 192, 0, 2, 1}), 5432);
-        assertThatThrownBy(
-                        () -> new GatewayOptions(1, documentationAddress, null, true, GatewayOptions.DEFAULT_USER, 1))
+        assertThatThrownBy(() -> new GatewayOptions(
+                        1, documentationAddress, null, true, GatewayOptions.DEFAULT_USER, 1, () -> "secret"))
                 .hasMessageContaining("needs TLS and passwords");
     }
 

@@ -5,6 +5,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -44,7 +45,7 @@ public final class EffectBuilder {
      * @throws SqlException 54000, before it has any effect, if {@code output} writes a row that is too big
      */
     public void addOutput(Row output, long diff) {
-        if (targetTable != null && diff > 0) {
+        if (targetTable != null && diff > 0 && targetTable.kind() != TableKind.RESTORING) {
             checkRowSize(output);
         }
         rowCount += diff;

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastTimestamp the last timestamp of the last applied entry
  * @param since the oldest timestamp that workers must keep readable
- * @param purgeTimestamp see {@link OutcomeHorizon}, as for {@code expiryTimestamp}, {@code restoreTimestamp} and {@code maxEarlyIdTime}
+ * @param purgeTimestamp see {@link OutcomeHorizon}, as for {@code expiryTimestamp}, {@code restoreTimestamp}, {@code maxEarlyIdTime} and
+ *     {@code outcomeGapTimestamp}
  * @param sequences how many values of each sequence have been handed out
  * @param fencedSessionIds the sessions that may not write any more, oldest first
  * @param servedMillis for how long the cluster has served clients, which is the clock of all retentions
@@ -48,9 +49,10 @@ public record ClusterState(
         long servedMillis,
         long fencedSessionStart,
         long maxEarlyIdTime,
-        int dataVersion) {
+        int dataVersion,
+        long outcomeGapTimestamp) {
     public static final ClusterState INITIAL = new ClusterState(
-            0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0, 0, 0);
+            0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0, 0, 0, 0);
 
     private static final int FORMAT_VERSION = 1;
     static final int MAX_FENCED_SESSION_COUNT = 50_000;
@@ -102,7 +104,8 @@ public record ClusterState(
     }
 
     public OutcomeHorizon getOutcomeHorizon() {
-        return new OutcomeHorizon(purgeTimestamp, expiryTimestamp, restoreTimestamp, maxEarlyIdTime);
+        return new OutcomeHorizon(
+                purgeTimestamp, expiryTimestamp, restoreTimestamp, maxEarlyIdTime, outcomeGapTimestamp);
     }
 
     public boolean isSessionFenced(String sessionId) {
@@ -139,6 +142,7 @@ public record ClusterState(
         private long fencedSessionStart = fencedSessionStart();
         private long maxEarlyIdTime = maxEarlyIdTime();
         private int dataVersion = dataVersion();
+        private long outcomeGapTimestamp = outcomeGapTimestamp();
 
         void apply(ControlRecord record) {
             switch (record) {
@@ -150,7 +154,8 @@ public record ClusterState(
                     expiryTimestamp = Math.max(expiryTimestamp, retention.expiryTimestamp());
                     servedMillis = Math.max(servedMillis, retention.servedMillis());
                 }
-                case ControlRecord.BackupRestored(long timestamp) -> {
+                case ControlRecord.BackupRestored(long timestamp, long gapTimestamp) -> {
+                    outcomeGapTimestamp = Math.max(outcomeGapTimestamp, gapTimestamp);
                     restoreTimestamp = Math.max(restoreTimestamp, timestamp);
                     // Restored outcomes leave no marker in the tail.
                     maxEarlyIdTime = Math.max(maxEarlyIdTime, timestamp + OutcomeHorizon.MAX_ID_LEAD_MICROS);
@@ -204,7 +209,8 @@ public record ClusterState(
                     servedMillis,
                     fencedSessionStart,
                     maxEarlyIdTime,
-                    dataVersion);
+                    dataVersion,
+                    outcomeGapTimestamp);
         }
     }
 

@@ -90,8 +90,8 @@ public final class ClusterController {
         transport.register(
                 ControlProtocol.GET_STATE, request -> CompletableFuture.supplyAsync(this::getStateAsLeader, executor));
         transport.register(
-                ControlProtocol.HOLD_HISTORY,
-                timestamp -> CompletableFuture.supplyAsync(() -> holdHistory(timestamp), executor));
+                ControlProtocol.RENEW_LEASE,
+                status -> CompletableFuture.supplyAsync(() -> renewLease(status), executor));
         executor.scheduleWithFixedDelay(this::tickOrHalt, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -142,9 +142,10 @@ public final class ClusterController {
         return topologyChange;
     }
 
-    Empty holdHistory(long timestamp) {
+    Empty renewLease(GatewayStatus status) {
         getStateAsLeader();
-        holdMillisByTimestamp.put(timestamp, readMillis());
+        holdMillisByTimestamp.put(status.oldestReadTimestamp(), readMillis());
+        gatewayMillisByInstance.put(status.instanceId(), readMillis());
         return Empty.INSTANCE;
     }
 

@@ -23,9 +23,9 @@ public final class ControlProtocol {
     public static final Endpoint<Empty, ClusterState> GET_STATE =
             Endpoint.of("control.get-state", Lane.BULK, Empty.class, ClusterState.class);
 
-    /** Keeps the given timestamp readable for some seconds, for a reader that is no gateway and sends no heartbeats. */
-    public static final Endpoint<Long, Empty> HOLD_HISTORY =
-            Endpoint.of("control.hold-history", Lane.CONTROL, Long.class, Empty.class);
+    /** Keeps the stages and the history of a coordinator that runs outside the nodes for some seconds. */
+    public static final Endpoint<GatewayStatus, Empty> RENEW_LEASE =
+            Endpoint.of("control.renew-lease", Lane.CONTROL, GatewayStatus.class, Empty.class);
 
     private ControlProtocol() {}
 

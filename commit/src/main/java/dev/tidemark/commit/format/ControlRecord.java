@@ -32,9 +32,13 @@ public sealed interface ControlRecord {
         }
     }
 
-    /** Notes that the cluster continues a backup, whose source may have had outcomes up to {@code timestamp} that it lacks. */
+    /**
+     * Notes that the cluster continues a backup, whose source may have had outcomes up to {@code timestamp} that it lacks.
+     *
+     * @param outcomeGapTimestamp see {@code OutcomeHorizon}
+     */
     @Tag(1)
-    record BackupRestored(long timestamp) implements ControlRecord {}
+    record BackupRestored(long timestamp, long outcomeGapTimestamp) implements ControlRecord {}
 
     /** Notes that timed ids up to the time {@code maxIdTime} may have early outcomes; see {@code OutcomeHorizon}. */
     @Tag(2)

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The recorded end of a transaction: committed, or fenced so that it never will.
  *
  * @param outputs the output of each statement. A staged transaction retains only small results.
- * @param stageId the stage that the transaction committed, or 0
+ * @param stageId the stage that the transaction committed, or 0. For a fence, 0 or {@link #UNKNOWN_STAGE_ID}.
  * @param signature absent for a session id, a fence, and an outcome of a release up to 0.2.0
  */
 public record Outcome(
@@ -18,8 +18,16 @@ public record Outcome(
         List<StatementOutput> outputs,
         long stageId,
         @Nullable OutcomeSignature signature) {
+    /** Marks the fence of an id that {@link OutcomeHorizon#mayBeForgotten may have committed} before it. */
+    static final long UNKNOWN_STAGE_ID = 1;
+
     public static Outcome createFence(TransactionId id, long timestamp) {
         return new Outcome(id, timestamp, false, List.of(), 0, null);
+    }
+
+    /** Returns whether this is a fence that does not prove that nothing was written under its id. */
+    public boolean isUnknown() {
+        return !committed && stageId == UNKNOWN_STAGE_ID;
     }
 
     /** Returns the sum of the row counts of the statements that write. */

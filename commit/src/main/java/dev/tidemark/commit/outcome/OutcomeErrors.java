@@ -7,7 +7,16 @@ import dev.tidemark.core.SqlState;
 public final class OutcomeErrors {
     private OutcomeErrors() {}
 
-    public static SqlError createFenced(TransactionId id) {
+    public static SqlError createFenced(Outcome fence) {
+        TransactionId id = fence.id();
+        if (fence.isUnknown()) {
+            return createError(
+                            SqlState.REQUEST_TOO_OLD,
+                            id,
+                            "was fenced by a look-up, but an earlier release may have discarded its outcome")
+                    .withHint(
+                            "Unless it was first sent after the look-up's retained_since, check the data before you send it under a new request id.");
+        }
         return createError(SqlState.REQUEST_FENCED, id, "was fenced by a look-up and can never commit")
                 .withHint("Send the transaction again under a new request id.");
     }
@@ -54,6 +63,20 @@ public final class OutcomeErrors {
                         "is too old to tell whether this transaction has committed under it")
                 .withHint(
                         "Check the data before you send it again under a new request id. If the id is new, check the client's clock.");
+    }
+
+    public static SqlError createPossiblyRestored(TransactionId id) {
+        return createError(
+                        SqlState.REQUEST_TOO_OLD,
+                        id,
+                        "may have committed in the restored backup, which has no outcomes")
+                .withHint(
+                        "Permanent ids are refused for outcome-retention-seconds after such a restore. Check the data, and use a timed id.");
+    }
+
+    public static SqlError createRestoring(TransactionId id) {
+        return createError(
+                SqlState.CANNOT_CONNECT_NOW, id, "cannot be looked up until the restore of the cluster has finished");
     }
 
     static SqlError createAheadOfCluster(TransactionId id, long timestamp) {

@@ -15,9 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param expiryTimestamp the outcomes of timed ids and sessions, and all result rows, are retained from it
  * @param restoreTimestamp when the cluster was restored from a backup, or 0
  * @param maxEarlyIdTime no id with a later time has an <em>early</em> outcome, one from before {@link #computeEarliestOutcome}
+ * @param outcomeGapTimestamp when the restore of a backup that lacks the outcomes of its writes ended, or 0
  */
-public record OutcomeHorizon(long purgeTimestamp, long expiryTimestamp, long restoreTimestamp, long maxEarlyIdTime) {
-    public static final OutcomeHorizon INITIAL = new OutcomeHorizon(0, 0, 0, 0);
+public record OutcomeHorizon(
+        long purgeTimestamp,
+        long expiryTimestamp,
+        long restoreTimestamp,
+        long maxEarlyIdTime,
+        long outcomeGapTimestamp) {
+    public static final OutcomeHorizon INITIAL = new OutcomeHorizon(0, 0, 0, 0, 0);
 
     /** How far the time of an id may be ahead of the timestamp of its outcome. */
     public static final long MAX_ID_LEAD_MICROS = 60_000_000;
@@ -46,6 +52,19 @@ public record OutcomeHorizon(long purgeTimestamp, long expiryTimestamp, long res
     /** Returns whether permanent ids may have {@link PurgedIds markers}. A purge announces them with a {@code purgeTimestamp} of 1. */
     public boolean mayHaveMarkers() {
         return purgeTimestamp > 0;
+    }
+
+    /** Returns whether {@code id} is a permanent id that may have committed although it has neither an outcome nor a marker. */
+    public boolean mayBeForgotten(TransactionId id) {
+        return purgeTimestamp > 1 && id.isPermanent();
+    }
+
+    /**
+     * Returns whether a permanent id without an outcome may be the retry of a restored write. The releases whose backups have no
+     * outcomes recognized a retry only within the outcome retention.
+     */
+    public boolean refusesNewPermanentIds() {
+        return expiryTimestamp < outcomeGapTimestamp;
     }
 
     /** Returns whether {@code id} is a timed id that may have had an outcome which the cluster no longer has. */

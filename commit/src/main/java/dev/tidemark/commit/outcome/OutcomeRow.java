@@ -49,7 +49,12 @@ public final class OutcomeRow {
 
     /** Returns the insertion that records that {@code id} will never commit. */
     public static RowChange createFence(TransactionId id, long timestamp) {
-        OutcomeRow row = new OutcomeRow(id, false, 0);
+        return createFence(id, timestamp, false);
+    }
+
+    /** Like {@link #createFence(TransactionId, long)}, with the value of {@link Outcome#isUnknown}. */
+    public static RowChange createFence(TransactionId id, long timestamp, boolean isUnknown) {
+        OutcomeRow row = new OutcomeRow(id, false, isUnknown ? Outcome.UNKNOWN_STAGE_ID : 0);
         row.addTransaction(null, 0);
         return row.createInsertion(timestamp);
     }

@@ -151,7 +151,8 @@ final class EntryWriter {
     /** Records that {@code id} will never commit. */
     void appendFence(TransactionId id, long timestamp) {
         announceIfEarly(id.parseTimeMicros().orElse(0), timestamp);
-        RowChange insertion = OutcomeRow.createFence(id, timestamp);
+        RowChange insertion = OutcomeRow.createFence(
+                id, timestamp, getState().getOutcomeHorizon().mayBeForgotten(id));
         int partitionCount = getPartitionCount();
         builder.addPart(
                 writer -> writer.addOutcome(timestamp, id.getOutcomeTable().id(), insertion, partitionCount),

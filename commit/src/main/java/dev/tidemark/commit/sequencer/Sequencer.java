@@ -7,6 +7,7 @@ import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
@@ -298,6 +299,11 @@ public final class Sequencer {
             if (refusal != null) {
                 return new SequencerResponse.Refused(refusal);
             }
+            if (transaction.firstId() instanceof TransactionId.Request id
+                    && state.getOutcomeHorizon().refusesNewPermanentIds()
+                    && id.isPermanent()) {
+                return new SequencerResponse.Refused(OutcomeErrors.createPossiblyRestored(id));
+            }
         }
         if (request.locks() != null && locks.hasConflict(request.locks())) {
             return new SequencerResponse.Refused(RowLocks.CONFLICT);
@@ -418,7 +424,10 @@ public final class Sequencer {
     }
 
     private SequencerResponse appendFence(SequencerRequest.Fence fence) {
-        if (entryWriter.mayHaveOutcome(fence.id().encodeKey().hashCode(), fence.readTimestamp())) {
+        // The outcomes that a restore inserts leave no marker in the tail.
+        if (entryWriter.getState().catalog().isRestoring()
+                || fence.readTimestamp() < entryWriter.getState().restoreTimestamp()
+                || entryWriter.mayHaveOutcome(fence.id().encodeKey().hashCode(), fence.readTimestamp())) {
             return createMismatch(false, 0);
         }
         long timestamp = entryWriter.takeTimestamp();

@@ -129,7 +129,7 @@ class ClusterControllerTest {
         SimulatedController cluster = startCluster(3, 3);
         long backupTimestamp = cluster.getState().lastTimestamp();
         for (int renewal = 0; renewal < 10; renewal++) {
-            cluster.controller.holdHistory(backupTimestamp);
+            cluster.controller.renewLease(new GatewayStatus(1, backupTimestamp));
             cluster.runFor(ofSeconds(3));
         }
         assertThat(cluster.getState().since()).isEqualTo(backupTimestamp);

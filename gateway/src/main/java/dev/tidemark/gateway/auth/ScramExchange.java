@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.value.ValueFormats;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,23 +21,24 @@ public final class ScramExchange {
     private static final Pattern CLIENT_FINAL = Pattern.compile(
             "(?<withoutProof>c=(?<binding>[^,]+),r=(?<nonce>[^,]+)(,.*)?),p=(?<proof>[A-Za-z0-9+/]{43}=)");
 
-    private final ScramVerifier verifier;
+    private final List<ScramVerifier> verifiers;
     private final Matcher clientFirst;
     private final String nonce;
 
-    /** Starts an exchange from the body of a SASLInitialResponse message. */
-    public ScramExchange(ScramVerifier verifier, byte[] initialResponse) {
+    /** Starts an exchange from the body of a SASLInitialResponse message. The proof may match any of {@code verifiers}, which share a salt. */
+    public ScramExchange(List<ScramVerifier> verifiers, byte[] initialResponse) {
         byte[] name = (MECHANISM_NAME + "\0").getBytes(StandardCharsets.UTF_8);
         int dataOffset = name.length + Integer.BYTES;
         if (initialResponse.length < dataOffset || !Bytes.wrap(initialResponse).startsWith(Bytes.wrap(name))) {
             throw new SqlException(SqlState.PROTOCOL_VIOLATION, "the client selected an invalid SASL mechanism");
         }
-        this.verifier = verifier;
+        this.verifiers = verifiers;
         this.clientFirst = matchMessage(CLIENT_FIRST, initialResponse, dataOffset);
         this.nonce = clientFirst.group("nonce") + ScramFunctions.nonce(NONCE_LENGTH, ScramVerifier.RANDOM);
     }
 
     public String getServerFirstMessage() {
+        ScramVerifier verifier = verifiers.getFirst();
         return "r=" + nonce + ",s=" + ScramVerifier.encodeBase64(verifier.salt()) + ",i=" + verifier.iterationCount();
     }
 
@@ -52,13 +54,15 @@ public final class ScramExchange {
         String transcript =
                 clientFirst.group("bare") + "," + getServerFirstMessage() + "," + clientFinal.group("withoutProof");
         byte[] proof = ScramVerifier.decodeBase64(clientFinal.group("proof")).getArray();
-        if (!ScramFunctions.verifyClientProof(
-                ScramVerifier.MECHANISM, proof, verifier.storedKey().getArray(), transcript)) {
-            return null;
+        for (ScramVerifier verifier : verifiers) {
+            if (ScramFunctions.verifyClientProof(
+                    ScramVerifier.MECHANISM, proof, verifier.storedKey().getArray(), transcript)) {
+                return "v="
+                        + ScramVerifier.encodeBase64(Bytes.wrap(ScramFunctions.serverSignature(
+                                ScramVerifier.MECHANISM, verifier.serverKey().getArray(), transcript)));
+            }
         }
-        return "v="
-                + ScramVerifier.encodeBase64(Bytes.wrap(ScramFunctions.serverSignature(
-                        ScramVerifier.MECHANISM, verifier.serverKey().getArray(), transcript)));
+        return null;
     }
 
     private static Matcher matchMessage(Pattern pattern, byte[] message, int offset) {

@@ -1,18 +1,21 @@
 package dev.tidemark.gateway.auth;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
-import com.ongres.scram.common.StringPreparation;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 
 /** What the server keeps of a password. Its text form is that of PostgreSQL's {@code pg_authid}. */
 public record ScramVerifier(int iterationCount, Bytes salt, Bytes storedKey, Bytes serverKey) {
@@ -24,13 +27,33 @@ public record ScramVerifier(int iterationCount, Bytes salt, Bytes storedKey, Byt
     private static final int KEY_BYTES = 32;
     private static final String PREFIX = MECHANISM.getName() + "$";
 
+    private static final String SEPARATOR = " ";
+
     public static ScramVerifier create(String password) {
+        return createAll(password).getFirst();
+    }
+
+    /** Returns a verifier for each form of {@link PasswordNormalization}. They have the same salt. */
+    private static List<ScramVerifier> createAll(String password) {
         if (password.isEmpty()) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the password must not be empty");
         }
         byte[] salt = ScramFunctions.salt(SALT_BYTES, RANDOM);
-        byte[] saltedPassword = ScramFunctions.saltedPassword(
-                MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, ITERATION_COUNT);
+        return PasswordNormalization.listForms(password).stream()
+                .map(form -> deriveVerifier(form, salt))
+                .toList();
+    }
+
+    private static ScramVerifier deriveVerifier(String normalizedPassword, byte[] salt) {
+        byte[] saltedPassword;
+        try {
+            saltedPassword = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+                    .generateSecret(new PBEKeySpec(
+                            normalizedPassword.toCharArray(), salt, ITERATION_COUNT, KEY_BYTES * Byte.SIZE))
+                    .getEncoded();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("PBKDF2WithHmacSHA256 is unavailable", e);
+        }
         return new ScramVerifier(
                 ITERATION_COUNT,
                 Bytes.wrap(salt),
@@ -38,9 +61,19 @@ public record ScramVerifier(int iterationCount, Bytes salt, Bytes storedKey, Byt
                 Bytes.wrap(ScramFunctions.serverKey(MECHANISM, saltedPassword)));
     }
 
-    /** Returns the verifier to store for {@code PASSWORD 'text'}. psql's {@code \password} sends a finished verifier. */
+    /** Returns the verifiers to store for {@code PASSWORD 'text'}. psql's {@code \password} sends a finished verifier. */
     public static String encodePassword(String text) {
-        return (text.startsWith(PREFIX) ? parse(text) : create(text)).toString();
+        return text.startsWith(PREFIX)
+                ? parse(text).toString()
+                : Joiner.on(SEPARATOR).join(createAll(text));
+    }
+
+    /** Parses the result of {@link #encodePassword}. */
+    public static List<ScramVerifier> parseAll(String text) {
+        return Splitter.on(SEPARATOR)
+                .splitToStream(text)
+                .map(ScramVerifier::parse)
+                .toList();
     }
 
     /**

@@ -36,6 +36,9 @@ final class ClusterOutcomeStore implements OutcomeStore {
         List<Outcome> committed = new ArrayList<>();
         while (true) {
             ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(cancellation);
+            if (clusterSnapshot.catalog().isRestoring()) {
+                throw OutcomeErrors.createRestoring(id).toException();
+            }
             long retainedSince = clusterSnapshot.outcomeHorizon().getRetainedSince(id);
             try {
                 if (readCommitted(id, committed, clusterSnapshot, cancellation)) {
@@ -51,7 +54,9 @@ final class ClusterOutcomeStore implements OutcomeStore {
                     TransactionId.Request.createNumbered(id.text(), committed.size() + 1), clusterSnapshot.timestamp());
             switch (services.sequencer().sendOnce(fence, cancellation)) {
                 case SequencerResponse.Done _ -> {
-                    return new LookUp(committed, true, retainedSince);
+                    boolean isKnown = !committed.isEmpty()
+                            || !clusterSnapshot.outcomeHorizon().mayBeForgotten(id);
+                    return new LookUp(committed, isKnown, retainedSince);
                 }
                 case SequencerResponse.Refused(SqlError error)
                 when error.state() == SqlState.REQUEST_TOO_OLD -> {
@@ -88,6 +93,9 @@ final class ClusterOutcomeStore implements OutcomeStore {
                     openReader(ids, clusterSnapshot, cancellation).awaitOutcomesWithoutResults();
             for (TransactionId next : ids) {
                 Outcome outcome = outcomes.get(next);
+                if (outcome != null && outcome.isUnknown() && committed.isEmpty()) {
+                    throw OutcomeErrors.createFenced(outcome).toException();
+                }
                 if (outcome == null || !outcome.committed()) {
                     return outcome != null;
                 }
@@ -135,7 +143,7 @@ final class ClusterOutcomeStore implements OutcomeStore {
             throw OutcomeErrors.createTooOld(id).toException();
         }
         if (outcome != null && !outcome.committed()) {
-            throw OutcomeErrors.createFenced(id).toException();
+            throw OutcomeErrors.createFenced(outcome).toException();
         }
         return outcome;
     }

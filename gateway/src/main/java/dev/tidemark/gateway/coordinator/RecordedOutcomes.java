@@ -219,7 +219,7 @@ final class RecordedOutcomes {
         if (outcome.committed()) {
             return OutcomeErrors.createOtherStatements(outcome);
         }
-        SqlError fenced = OutcomeErrors.createFenced(outcome.id());
+        SqlError fenced = OutcomeErrors.createFenced(outcome);
         return outcome.id().equals(boundaries.getFirst().id()) ? fenced : OutcomeErrors.createRestFenced(fenced);
     }
 

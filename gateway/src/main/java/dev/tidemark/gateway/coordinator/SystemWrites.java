@@ -26,7 +26,7 @@ public final class SystemWrites {
     }
 
     /** Returns a statement that deletes {@code rows} without reading them. The caller must ensure that they are stored at its commit. */
-    static Statement createDeletion(int tableId, UpdateCursor rows) {
+    public static Statement createDeletion(int tableId, UpdateCursor rows) {
         return createWrite(tableId, rows, false);
     }
 

@@ -140,10 +140,11 @@ final class Handshake {
             }
             return user;
         }
-        ScramVerifier verifier =
-                storedVerifier == null ? services.users().createDecoy(userName) : ScramVerifier.parse(storedVerifier);
+        List<ScramVerifier> verifiers = storedVerifier == null
+                ? List.of(services.users().createDecoy(userName))
+                : ScramVerifier.parseAll(storedVerifier);
         ScramExchange exchange = new ScramExchange(
-                verifier, exchangeMessages(Authentication.SASL, ScramExchange.MECHANISM_NAME + "\0\0"));
+                verifiers, exchangeMessages(Authentication.SASL, ScramExchange.MECHANISM_NAME + "\0\0"));
         String finalMessage =
                 exchange.verifyProof(exchangeMessages(Authentication.SASL_CONTINUE, exchange.getServerFirstMessage()));
         if (finalMessage == null || user == null) {

@@ -93,15 +93,7 @@ public final class UniqueKeyRepair implements AutoCloseable {
                 table.name(),
                 constraint.name());
         try {
-            SystemWrites.commitStatements(
-                    coordinator,
-                    List.of(
-                            createWrite(catalog ->
-                                    UniqueKeyRebuild.planDeletion(catalog.getTable(constraint.keyTableId()))),
-                            createWrite(catalog ->
-                                    UniqueKeyRebuild.planInsertion(catalog.getTable(table.id()), constraint))),
-                    new TransactionId.Session("unique-key-repair-" + UUID.randomUUID(), 1),
-                    cancellation);
+            rebuildKeys(coordinator, table.id(), constraint, cancellation);
         } catch (SqlException e) {
             // Repeating a write that is past a limit would hold the writes of clients back forever.
             if (e.getState() != SqlState.OUT_OF_MEMORY && e.getState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
@@ -120,6 +112,19 @@ public final class UniqueKeyRepair implements AutoCloseable {
                     table.name(),
                     constraint.name());
         }
+    }
+
+    /** Replaces the keys of {@code constraint} by those of its table's rows, which may violate it. */
+    public static void rebuildKeys(
+            Coordinator coordinator, int tableId, UniqueConstraint constraint, Cancellation cancellation) {
+        SystemWrites.commitStatements(
+                coordinator,
+                List.of(
+                        createWrite(
+                                catalog -> UniqueKeyRebuild.planDeletion(catalog.getTable(constraint.keyTableId()))),
+                        createWrite(catalog -> UniqueKeyRebuild.planInsertion(catalog.getTable(tableId), constraint))),
+                new TransactionId.Session("unique-key-repair-" + UUID.randomUUID(), 1),
+                cancellation);
     }
 
     private boolean hasExactKeys(TableDefinition table, UniqueConstraint constraint) {

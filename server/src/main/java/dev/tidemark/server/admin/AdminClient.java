@@ -30,6 +30,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -42,15 +45,20 @@ public final class AdminClient implements AutoCloseable {
 
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(4);
+    private static final long LEASE_RENEWAL_MILLIS = 500;
     private static final int OWN_NODE_ID = 0;
     private static final NodeAddress OWN_ADDRESS = new NodeAddress("admin", 0);
 
     private final NettyTransport transport;
     private final LeaderClient leader;
+    private final Supplier<NodeConfig> config;
+    private final ScheduledExecutorService leaseRenewals = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().factory());
     private volatile long nodeTimeoutMillis = FIRST_CALL_TIMEOUT_MILLIS;
 
     /** {@code config} loads that of any node. It is called again to find the leader, because its seeds may change. */
     public AdminClient(Supplier<NodeConfig> config) {
+        this.config = config;
         transport = config.get().createTransport(OWN_ADDRESS, 1);
         leader = new LeaderClient(transport, () -> config.get().listKnownLogReplicas());
     }
@@ -98,11 +106,6 @@ public final class AdminClient implements AutoCloseable {
         return callLeader(ControlProtocol.GET_STATE, Empty.INSTANCE);
     }
 
-    /** Renews the hold on {@code timestamp} in the background. A lost renewal is made up for by the next. */
-    public void holdHistory(long timestamp) {
-        leader.call(ControlProtocol.HOLD_HISTORY, timestamp, NODE_TIMEOUT_MILLIS);
-    }
-
     /** Appends {@code record}, which must be safe to append more than once. */
     public void proposeRecord(ControlRecord record) {
         SequencerRequest request = new SequencerRequest.Propose(record);
@@ -113,16 +116,26 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** Returns a coordinator that runs in this process. Fails if the cluster has no leader. */
+    public boolean isPasswordRequired() {
+        return config.get().security() != null;
+    }
+
+    /** Returns a coordinator that runs in this process, whose stages and history the cluster keeps until {@link #close}. Fails if the cluster has no leader. */
     public ClusterCoordinator createCoordinator() {
         getReport();
-        return new ClusterCoordinator(
+        ClusterCoordinator coordinator = new ClusterCoordinator(
                 OWN_NODE_ID,
                 QueryResources.createStandalone(),
                 transport,
                 leader,
                 new SimpleMeterRegistry(),
                 () -> true);
+        leaseRenewals.scheduleWithFixedDelay(
+                () -> leader.call(ControlProtocol.RENEW_LEASE, coordinator.getStatus(), NODE_TIMEOUT_MILLIS),
+                0,
+                LEASE_RENEWAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+        return coordinator;
     }
 
     public void assignRoles(int nodeId, Set<Topology.Role> roles) {
@@ -141,6 +154,7 @@ public final class AdminClient implements AutoCloseable {
 
     @Override
     public void close() {
+        leaseRenewals.shutdownNow();
         transport.close();
     }
 

@@ -12,6 +12,7 @@ import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
+import dev.tidemark.gateway.coordinator.HistoryHold;
 import dev.tidemark.server.admin.AdminClient;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.server.support.Polling;
@@ -25,9 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +36,12 @@ final class BackupSnapshot implements AutoCloseable {
     private static final int MAX_BLOCK_ROW_COUNT = 4_000;
 
     private static final int MAX_BLOCK_BYTES = 512 << 10;
-    private static final long HOLD_RENEWAL_MILLIS = 500;
     private static final Duration STATE_TIMEOUT = Duration.ofSeconds(30);
 
     private final BackupRecord.Header header;
     private final ClusterCoordinator coordinator;
     private final DataSource source;
-    private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().factory());
+    private final HistoryHold hold;
 
     /** The snapshot includes every transaction that committed before this call. */
     BackupSnapshot(AdminClient client, ClusterCoordinator coordinator) {
@@ -58,12 +54,14 @@ final class BackupSnapshot implements AutoCloseable {
         ClusterState state = client.getState();
         header = new BackupRecord.Header(state.lastTimestamp(), state.catalog(), state.sequences());
         source = coordinator.openSource(cancellation).withCatalog(state.catalog());
-        renewals.scheduleWithFixedDelay(
-                () -> client.holdHistory(state.lastTimestamp()), 0, HOLD_RENEWAL_MILLIS, TimeUnit.MILLISECONDS);
+        hold = coordinator.holdHistory(state.lastTimestamp());
     }
 
     /** Writes the records of a backup. It has no result rows of outcomes, which can hold values of dropped columns and tables. */
     void writeBackup(DataOutputStream output) throws IOException {
+        if (header.catalog().isRestoring()) {
+            throw new OperatorException("the cluster has an unfinished restore, so its data is incomplete");
+        }
         BackupFile.writeHeader(
                 output,
                 new BackupRecord.Header(
@@ -81,13 +79,13 @@ final class BackupSnapshot implements AutoCloseable {
         // Workers discard outcomes even at a timestamp that is held, so only the horizon after the scan describes it.
         coordinator.readLatestTimestamp(new Cancellation());
         OutcomeHorizon end = coordinator.getOutcomes().getHorizon();
-        digests.putAll(scanTables(DroppedColumns::createRowEraser, writer));
+        digests.putAll(scanTables(header.listTables(), DroppedColumns::createRowEraser, writer));
         BackupFile.writeRecord(output, new BackupRecord.Trailer(digests, end));
     }
 
-    /** Returns the digests of the users' tables by table id. */
-    Map<Integer, TableDigest> computeDigests() throws IOException {
-        return scanTables(_ -> UnaryOperator.identity(), _ -> {});
+    /** Returns the digests of {@code tables} by table id. */
+    Map<Integer, TableDigest> computeDigests(List<TableDefinition> tables) throws IOException {
+        return scanTables(tables, _ -> UnaryOperator.identity(), _ -> {});
     }
 
     /** No session outlasts its cluster, and the second row of a permanent id has only results. */
@@ -102,16 +100,17 @@ final class BackupSnapshot implements AutoCloseable {
     }
 
     private Map<Integer, TableDigest> scanTables(
-            Function<TableDefinition, UnaryOperator<Row>> converters, BlockConsumer consumer) throws IOException {
+            List<TableDefinition> tables,
+            Function<TableDefinition, UnaryOperator<Row>> converters,
+            BlockConsumer consumer)
+            throws IOException {
         Map<Integer, TableDigest> digests = new TreeMap<>();
-        for (TableDefinition table : header.listTables()) {
+        for (TableDefinition table : tables) {
             digests.put(table.id(), TableDigest.EMPTY);
             scanTable(table, converters.apply(table)::apply, consumer, digests);
             System.err.printf(
                     "read %,d rows of table %d of %d%n",
-                    Objects.requireNonNull(digests.get(table.id())).rowCount(),
-                    digests.size(),
-                    header.listTables().size());
+                    Objects.requireNonNull(digests.get(table.id())).rowCount(), digests.size(), tables.size());
         }
         return digests;
     }
@@ -136,7 +135,7 @@ final class BackupSnapshot implements AutoCloseable {
 
     @Override
     public void close() {
-        renewals.shutdownNow();
+        hold.close();
     }
 
     private static List<List<Row>> splitBatch(List<Update> batch, Function<Row, @Nullable Row> converter) {

@@ -1,20 +1,18 @@
 package dev.tidemark.server.backup;
 
+import com.google.common.collect.Iterables;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
-import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
-import dev.tidemark.core.SqlException;
-import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
-import dev.tidemark.gateway.coordinator.CommitReport;
-import dev.tidemark.gateway.coordinator.SystemWrites;
 import dev.tidemark.server.admin.AdminClient;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -23,86 +21,125 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /**
- * Loads a backup into a new cluster. The tables have temporary names until their rows have been read back and match the
+ * Loads a backup into a new cluster. The tables are {@link TableKind#RESTORING} until their rows have been read back and match the
  * backup's digests; one catalog change then gives them their names and adds the views, so no client sees a part.
  */
 final class Restoration {
     private static final int MAX_CONCURRENT_COMMITS = 16;
-    private static final int MAX_ATTEMPT_COUNT = 20;
     private static final String TEMPORARY_NAME_PREFIX = "restoring_";
 
     private final AdminClient client;
     private final ClusterCoordinator coordinator;
+    private final RestoreWriter writer;
+    private final TargetOutcomes targetOutcomes;
     private final Cancellation cancellation = new Cancellation();
-    private final String sessionId = "restore-" + UUID.randomUUID();
-    private final AtomicLong transactionCount = new AtomicLong();
 
     Restoration(AdminClient client, ClusterCoordinator coordinator) {
         this.client = client;
         this.coordinator = coordinator;
+        writer = new RestoreWriter(coordinator);
+        targetOutcomes = new TargetOutcomes(coordinator);
     }
 
     BackupFile.Summary restoreFile(Path file) throws IOException {
-        Catalog initial = coordinator.refreshCatalog(cancellation);
-        if (initial.nextId() != SystemTables.FIRST_USER_ID) {
-            throw new OperatorException("the cluster has or had tables; restore into a new cluster");
-        }
+        checkUnused(coordinator.refreshCatalog(cancellation));
         BackupFile.Summary backup = BackupFile.readFile(file, _ -> {});
-        System.err.println("restoring " + backup.describe());
-        restoreOutcomeHorizon(backup);
         Catalog saved = backup.header().catalog();
-        Map<Integer, TableDefinition> renamedTables = new TreeMap<>(saved.tables());
-        backup.header()
-                .listTables()
-                .forEach(table -> renamedTables.put(
-                        table.id(), table.withIdentity(TEMPORARY_NAME_PREFIX + table.id(), table.kind())));
-        changeCatalog(new Catalog(
-                initial.version() + 1, saved.nextId(), renamedTables, Map.of(), initial.users(), initial.settings()));
+        System.err.println("restoring " + backup.describe());
+        Catalog loading = changeCatalog(current -> createLoadingCatalog(backup.header(), current));
+        // The source may have committed a timed id of any time so far after the backup, so none may count as not
+        // committed.
+        long restoreTimestamp = coordinator.readLatestTimestamp(cancellation);
+        client.proposeRecord(new ControlRecord.BackupRestored(restoreTimestamp, 0));
         backup.header()
                 .sequences()
                 .forEach((sequenceId, allocatedCount) ->
                         client.proposeRecord(new ControlRecord.SequenceAdvanced(sequenceId, allocatedCount)));
+        targetOutcomes.deleteConflicts(file, backup, writer);
         loadRows(file);
+        writer.rebuildMissingKeys(saved);
         try (BackupSnapshot snapshot = new BackupSnapshot(client, coordinator)) {
-            if (!snapshot.computeDigests().equals(backup.digests())) {
-                throw new OperatorException(
-                        "the restored rows differ from the backup; restore into a new cluster that no client writes to");
+            if (!snapshot.computeDigests(backup.header().listTables()).equals(backup.digests())) {
+                throw new OperatorException("the restored rows differ from the backup; restore into a new cluster");
             }
         }
-        changeCatalog(new Catalog(
-                initial.version() + 2,
-                saved.nextId(),
-                saved.tables(),
-                saved.views(),
-                RestoredUsers.mergeUsers(saved.users(), initial.users()),
-                mergeMaps(saved.settings(), initial.settings())));
+        restoreOutcomeHorizon(backup, restoreTimestamp);
+        changeCatalog(current -> {
+            if (current.nextId() != loading.nextId()) {
+                throw new OperatorException(
+                        "a client created a table or view during the restore; restore into a new cluster");
+            }
+            return createRestoredCatalog(saved, current);
+        });
         return backup;
     }
 
-    /** The source may have committed a timed id of any time so far after the backup, so none may count as not committed. */
-    private void restoreOutcomeHorizon(BackupFile.Summary backup) {
-        long timestamp = coordinator.readLatestTimestamp(cancellation);
+    private static void checkUnused(Catalog catalog) {
+        if (catalog.nextId() != SystemTables.FIRST_USER_ID) {
+            throw new OperatorException("the cluster has or had tables; restore into a new cluster");
+        }
+    }
+
+    private Catalog createLoadingCatalog(BackupRecord.Header header, Catalog current) {
+        checkUnused(current);
+        // Computing the final catalog first refuses unusable users before anything is written.
+        Map<Integer, TableDefinition> tables =
+                new TreeMap<>(createRestoredCatalog(header.catalog(), current).tables());
+        // This table marks the catalog as restoring even if the backup has no tables.
+        TableDefinition marker = TableDefinition.create(
+                header.catalog().nextId(),
+                "",
+                TableKind.RESTORING,
+                List.of(ColumnDefinition.of("id", SqlType.INT8)),
+                List.of(0),
+                "");
+        for (TableDefinition table : Iterables.concat(header.listTables(), List.of(marker))) {
+            tables.put(table.id(), table.withIdentity(TEMPORARY_NAME_PREFIX + table.id(), TableKind.RESTORING));
+        }
+        return new Catalog(
+                current.version() + 1, marker.id() + 1, tables, Map.of(), current.users(), current.settings());
+    }
+
+    private Catalog createRestoredCatalog(Catalog saved, Catalog current) {
+        return new Catalog(
+                current.version() + 1,
+                current.nextId(),
+                saved.tables(),
+                saved.views(),
+                RestoredUsers.mergeUsers(saved.users(), current.users(), client.isPasswordRequired()),
+                RestoredUsers.mergeSettings(saved.settings(), current.settings()));
+    }
+
+    private void restoreOutcomeHorizon(BackupFile.Summary backup, long restoreTimestamp) {
+        long backupTimestamp = backup.header().timestamp();
         OutcomeHorizon saved = Objects.requireNonNullElse(
-                backup.outcomeHorizon(), new OutcomeHorizon(backup.header().timestamp(), 0, 0, 0));
-        client.proposeRecord(new ControlRecord.BackupRestored(timestamp));
+                backup.outcomeHorizon(), new OutcomeHorizon(backupTimestamp, 0, 0, 0, backupTimestamp));
+        if (saved.refusesNewPermanentIds()) {
+            client.proposeRecord(
+                    new ControlRecord.BackupRestored(restoreTimestamp, coordinator.readLatestTimestamp(cancellation)));
+        }
         client.proposeRecord(new ControlRecord.RetentionAdvanced(
-                0, Math.min(saved.purgeTimestamp(), timestamp), Math.min(saved.expiryTimestamp(), timestamp), 0));
+                0,
+                Math.min(saved.purgeTimestamp(), restoreTimestamp),
+                Math.min(saved.expiryTimestamp(), restoreTimestamp),
+                0));
     }
 
     private void loadRows(Path file) throws IOException {
         Deque<CompletableFuture<Void>> commits = new ArrayDeque<>();
         try {
-            BackupFile.readFile(file, rows -> {
+            BackupFile.readFile(file, block -> {
                 if (commits.size() == MAX_CONCURRENT_COMMITS) {
                     commits.remove().join();
                 }
-                commits.add(CompletableFuture.runAsync(() -> insertRows(rows), Thread::startVirtualThread));
+                commits.add(CompletableFuture.runAsync(
+                        () -> writer.insertRows(block.tableId(), targetOutcomes.listInsertableRows(block)),
+                        Thread::startVirtualThread));
             });
             commits.forEach(CompletableFuture::join);
         } catch (CompletionException failure) {
@@ -110,46 +147,13 @@ final class Restoration {
         }
     }
 
-    private void insertRows(BackupRecord.Rows block) {
-        for (int attempt = 1; ; attempt++) {
-            try {
-                commitRows(block);
-                return;
-            } catch (SqlException failure) {
-                if (!failure.getState().isRetryable() || attempt == MAX_ATTEMPT_COUNT) {
-                    throw failure;
-                }
+    /** Applies {@code change} to the latest catalog, in which clients may change users and settings at any time. */
+    private Catalog changeCatalog(UnaryOperator<Catalog> change) {
+        while (true) {
+            Catalog changed = change.apply(coordinator.refreshCatalog(cancellation));
+            if (writer.tryChangeCatalog(changed)) {
+                return changed;
             }
         }
-    }
-
-    private void commitRows(BackupRecord.Rows block) {
-        List<Update> updates =
-                block.rows().stream().map(row -> new Update(row, 1)).toList();
-        SystemWrites.commitStatements(
-                coordinator,
-                List.of(SystemWrites.createInsertion(block.tableId(), UpdateCursor.of(updates))),
-                createTransactionId(),
-                cancellation);
-    }
-
-    private void changeCatalog(Catalog catalog) {
-        CommitReport report = coordinator.changeCatalog(catalog, List.of(), createTransactionId(), 0, cancellation);
-        if (report == null) {
-            throw new OperatorException("a client changed the catalog during the restore; restore into a new cluster");
-        }
-        if (report.error() != null) {
-            throw report.error().toException();
-        }
-    }
-
-    private TransactionId createTransactionId() {
-        return new TransactionId.Session(sessionId, transactionCount.incrementAndGet());
-    }
-
-    private static <V> Map<String, V> mergeMaps(Map<String, V> base, Map<String, V> overrides) {
-        Map<String, V> merged = new TreeMap<>(base);
-        merged.putAll(overrides);
-        return merged;
     }
 }

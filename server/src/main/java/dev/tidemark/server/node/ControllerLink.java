@@ -36,7 +36,7 @@ final class ControllerLink {
     /** The answers to the last query of {@link #findReplacementLogId}. */
     private List<CompletableFuture<Optional<LogStatus>>> logStatuses = List.of();
 
-    private volatile boolean isAccepted;
+    private volatile @Nullable String acceptedLogId;
     private volatile Topology topology = Topology.UNINITIALIZED;
     private volatile List<NodeAddress> logReplicas;
     private volatile boolean available;
@@ -72,7 +72,12 @@ final class ControllerLink {
 
     /** Returns whether a controller has accepted this node, which it does not if its id or address is another node's. */
     boolean isAccepted() {
-        return isAccepted;
+        return acceptedLogId != null;
+    }
+
+    /** Returns the random id of the log. Call it only once {@link #isAccepted}. */
+    String getLogId() {
+        return Objects.requireNonNull(acceptedLogId);
     }
 
     boolean isLogReplica() {
@@ -113,7 +118,7 @@ final class ControllerLink {
                 adoptTopology(response.topology());
             }
             available = response.available();
-            isAccepted = true;
+            acceptedLogId = response.logId();
             logStatuses = List.of();
             lastResponseNanos = System.nanoTime();
             return response;

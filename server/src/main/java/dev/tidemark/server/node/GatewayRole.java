@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A gateway with its coordinator. Closing it releases its port, endpoints and gauges, so that another can replace it in the process. */
 final class GatewayRole implements AutoCloseable {
@@ -58,7 +59,7 @@ final class GatewayRole implements AutoCloseable {
                 .toList();
     }
 
-    static GatewayOptions loadOptions(NodeConfig config) throws IOException {
+    static GatewayOptions loadOptions(NodeConfig config, Supplier<String> logId) throws IOException {
         SecurityDirectory security = config.security();
         return new GatewayOptions(
                 config.id(),
@@ -70,7 +71,8 @@ final class GatewayRole implements AutoCloseable {
                         UserDefinition.Role.ADMINISTRATOR,
                         security == null ? null : security.loadAdminVerifier(),
                         Map.of()),
-                config.maxSessionCount());
+                config.maxSessionCount(),
+                logId);
     }
 
     boolean isReady() {

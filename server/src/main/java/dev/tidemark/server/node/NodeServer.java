@@ -80,7 +80,7 @@ final class NodeServer implements AutoCloseable {
                 : null;
         resources = QueryResources.create(budget.statementBytes(), register(QueryExecutors.start(processorCount)));
         worker = config.hasRole(Role.WORKER) ? register(openWorker(budget, resources.memory())) : null;
-        gatewayOptions = config.hasRole(Role.GATEWAY) ? GatewayRole.loadOptions(config) : null;
+        gatewayOptions = config.hasRole(Role.GATEWAY) ? GatewayRole.loadOptions(config, this::getAcceptedLogId) : null;
         startHeartbeats();
         startGateway();
         register(this::stopGateway);
@@ -196,6 +196,10 @@ final class NodeServer implements AutoCloseable {
         if (log != null) {
             log.allowTruncation(response.truncationTimestamp());
         }
+    }
+
+    private String getAcceptedLogId() {
+        return controller.getLogId();
     }
 
     /** Fails if the data directory derives from another log. */

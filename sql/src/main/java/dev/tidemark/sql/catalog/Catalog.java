@@ -61,6 +61,11 @@ public record Catalog(
         return new Catalog(version + 1, nextId, tables, views, users, settings, retiredNames);
     }
 
+    /** Returns whether a restore has started and not finished. */
+    public boolean isRestoring() {
+        return tables.values().stream().anyMatch(table -> table.kind() == TableKind.RESTORING);
+    }
+
     public boolean hasOutdatedViews() {
         return views.values().stream().anyMatch(ViewDefinition::isOutdated);
     }

@@ -13,5 +13,7 @@ public enum TableKind {
     /** Another table that the system writes. */
     SYSTEM,
     /** The output of a part of a materialized view, as the optimizer sees it. It is not among the stored tables. */
-    VIEW_FRAGMENT
+    VIEW_FRAGMENT,
+    /** A table that a restore is loading. Clients cannot name it, and its rows may be as large as ADD COLUMN has made them. */
+    RESTORING
 }

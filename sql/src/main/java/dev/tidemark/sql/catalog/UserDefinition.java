@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param id distinguishes users that have had the same name. It is random, so that it stays distinct after a restore, and 0
  *     for the first administrator and for users stored by release 0.2.0 or earlier.
  * @param passwordAssigned whether a statement has set or removed the password
+ * @param initialPasswordConfirmed whether a first administrator without {@code passwordAssigned} is known to have the initial password.
+ *     Releases up to 0.2.0 stored a removed password in the same way.
  */
 public record UserDefinition(
         String name,
@@ -17,7 +19,8 @@ public record UserDefinition(
         @Nullable String passwordVerifier,
         Map<String, String> settings,
         long id,
-        boolean passwordAssigned) {
+        boolean passwordAssigned,
+        boolean initialPasswordConfirmed) {
     /** What a user may do. Each role includes those before it. */
     public enum Role {
         READ_ONLY,
@@ -27,18 +30,25 @@ public record UserDefinition(
 
     /** Returns a first administrator, whose password comes from the configuration of the nodes. */
     public UserDefinition(String name, Role role, @Nullable String passwordVerifier, Map<String, String> settings) {
-        this(name, role, passwordVerifier, settings, 0, false);
+        this(name, role, passwordVerifier, settings, 0, false, true);
+    }
+
+    /** Returns this first administrator with a confirmed initial password. */
+    public UserDefinition withInitialPassword() {
+        return new UserDefinition(name, role, null, settings, id, false, true);
     }
 
     public UserDefinition withRole(Role newRole) {
-        return new UserDefinition(name, newRole, passwordVerifier, settings, id, passwordAssigned);
+        return new UserDefinition(
+                name, newRole, passwordVerifier, settings, id, passwordAssigned, initialPasswordConfirmed);
     }
 
     public UserDefinition withPassword(@Nullable String newVerifier) {
-        return new UserDefinition(name, role, newVerifier, settings, id, true);
+        return new UserDefinition(name, role, newVerifier, settings, id, true, false);
     }
 
     public UserDefinition withSettings(Map<String, String> newSettings) {
-        return new UserDefinition(name, role, passwordVerifier, newSettings, id, passwordAssigned);
+        return new UserDefinition(
+                name, role, passwordVerifier, newSettings, id, passwordAssigned, initialPasswordConfirmed);
     }
 }

@@ -34,7 +34,8 @@ final class UserEditor {
                                 null,
                                 Map.of(),
                                 ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
-                                true),
+                                true,
+                                false),
                         create.options(),
                         passwordEncoder);
             }

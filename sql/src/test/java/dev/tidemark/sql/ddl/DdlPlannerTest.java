@@ -95,7 +95,7 @@ class DdlPlannerTest {
                 "CREATE USER analyst PASSWORD 'secret'; CREATE USER chief ADMINISTRATOR; ALTER USER analyst SET timezone = 'UTC'");
         assertThat(fixture.getCatalog().users().get("analyst"))
                 .usingRecursiveComparison()
-                .ignoringFields("id", "passwordAssigned")
+                .ignoringFields("id", "passwordAssigned", "initialPasswordConfirmed")
                 .isEqualTo(new UserDefinition(
                         "analyst",
                         UserDefinition.Role.READ_ONLY,

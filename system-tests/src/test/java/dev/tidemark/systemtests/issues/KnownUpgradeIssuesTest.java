@@ -2,11 +2,9 @@ package dev.tidemark.systemtests.issues;
 
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
-import static dev.tidemark.systemtests.issues.SecureNodes.assertInitialPasswordIsRefused;
-import static dev.tidemark.systemtests.issues.SecureNodes.connectAsUser;
-import static dev.tidemark.systemtests.issues.SecureNodes.startSecureNode;
+import static dev.tidemark.systemtests.fixture.SecureNodes.connectAsUser;
+import static dev.tidemark.systemtests.fixture.SecureNodes.startSecureNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -32,27 +30,6 @@ class KnownUpgradeIssuesTest {
     }
 
     @Test
-    void removedInitialPasswordStaysInvalid() throws Exception {
-        expectFailure("K22", () -> assertInitialPasswordIsRefused(cluster));
-    }
-
-    @Test
-    void idWhoseWriteIsInABackupWithoutOutcomesIsNotReportedAsUncommitted() throws Exception {
-        try (Connection connection = connectAsUser(cluster, "operator", "operator-secret")) {
-            verifyStatusOfPayment("K32", connection);
-        }
-    }
-
-    @Test
-    void idThatAnEarlierReleaseHasPurgedIsNotReportedAsUncommitted() throws Exception {
-        try (TestCluster target = TestCluster.start(1);
-                Connection connection = target.connect()) {
-            restoreBackup("0.3.0", target);
-            verifyStatusOfPayment("K30", connection);
-        }
-    }
-
-    @Test
     void constraintThatUsesASkippableGroupAcceptsValidRows() throws Exception {
         try (Connection connection = connectAsUser(cluster, "operator", "operator-secret")) {
             assertThat(readLong(connection, "SELECT count(*) FROM labels WHERE code = 'ba'"))
@@ -63,15 +40,6 @@ class KnownUpgradeIssuesTest {
                     () -> assertThatCode(() -> executeAll(connection, "INSERT INTO labels VALUES ('ba')"))
                             .doesNotThrowAnyException());
         }
-    }
-
-    private static void verifyStatusOfPayment(String bug, Connection connection) throws Exception {
-        assertThat(readLong(connection, "SELECT count(*) FROM payments")).isOne();
-        String status = listRows(connection, "SELECT status FROM tidemark.outcome('payment')")
-                .getFirst()
-                .getFirst();
-
-        expectFailure(bug, () -> assertThat(status).isIn("committed", "unknown"));
     }
 
     private static void restoreBackup(String release, TestCluster target) throws Exception {

@@ -93,18 +93,18 @@ class BackupTest {
                 .isEqualTo("Ada 3, Ada 3");
     }
 
-    private static void assertRefusal(Connection connection, String sql, String expectedState) {
+    static void assertRefusal(Connection connection, String sql, String expectedState) {
         assertThatThrownBy(() -> Queries.executeAll(connection, sql))
                 .isInstanceOfSatisfying(
                         SQLException.class,
                         error -> assertThat(error.getSQLState()).as(sql).isEqualTo(expectedState));
     }
 
-    private static String formatRequest(String requestId, String sql) {
+    static String formatRequest(String requestId, String sql) {
         return "SET LOCAL tidemark.request_id = '" + requestId + "'; " + sql;
     }
 
-    private static String lookUpStatus(Connection connection, String requestId) throws SQLException {
+    static String lookUpStatus(Connection connection, String requestId) throws SQLException {
         return SampleDatabase.queryText(connection, "SELECT status FROM tidemark.outcome('" + requestId + "')");
     }
 

@@ -308,7 +308,7 @@ public final class StoredTable implements DeltaTarget {
                                 : KeyspaceOptions.Retention.UNTIL_EXPIRY);
             case VIEW_FRAGMENT ->
                 throw new IllegalArgumentException("view fragment " + definition.name() + " is not stored");
-            case BASE, UNIQUE_KEYS, SYSTEM ->
+            case BASE, RESTORING, UNIQUE_KEYS, SYSTEM ->
                 new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
         };
     }

@@ -1,9 +1,10 @@
-package dev.tidemark.systemtests.issues;
+package dev.tidemark.systemtests.operations;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-import static dev.tidemark.systemtests.issues.SecureNodes.connectWithInitialPassword;
-import static dev.tidemark.systemtests.issues.SecureNodes.startSecureNode;
+import static dev.tidemark.systemtests.fixture.SecureNodes.connectAsUser;
+import static dev.tidemark.systemtests.fixture.SecureNodes.connectWithInitialPassword;
+import static dev.tidemark.systemtests.fixture.SecureNodes.startSecureNode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.TestCluster;
@@ -15,22 +16,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs of authentication. They need libpq, because pgJDBC prepares passwords with the same library as the server. */
+/** libpq and pgJDBC normalize some passwords differently. */
 @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class KnownLoginIssuesTest {
-    private static final int ZERO_WIDTH_SPACE = 0x200B;
+class UnicodePasswordTest {
+    /** Spaces, removed characters, and ones that are unassigned, prohibited or right-to-left only before or after normalization. */
+    private static final int[] CODE_POINTS = {
+        0xE9, 0xA0, 0xAD, 0x200B, 0x2095, 0x340, 0x2135, 0xFB1D, 0x5D0, 0x1F69A, 0xFF21, 0x2F868
+    };
 
     @TempDir
     Path directory;
 
     @Test
-    void passwordWithAZeroWidthSpaceLogsIn() throws Exception {
+    void acceptedPasswordsLogInWithBothDrivers() throws Exception {
         try (TestCluster cluster = startSecureNode()) {
-            createUserAndLogIn(cluster, "accented", "dépôt-secret").getSuccessfulOutput();
-            CommandResult login =
-                    createUserAndLogIn(cluster, "spaced", "depot" + Character.toString(ZERO_WIDTH_SPACE) + "secret");
-
-            expectFailure("K86", login::getSuccessfulOutput);
+            for (int codePoint : CODE_POINTS) {
+                String character = Character.toString(codePoint);
+                createUserAndLogIn(cluster, "alone_" + codePoint, character).getSuccessfulOutput();
+                String userName = "embedded_" + codePoint;
+                String password = "top" + character + "secret";
+                createUserAndLogIn(cluster, userName, password).getSuccessfulOutput();
+                connectAsUser(cluster, userName, password).close();
+                assertThatThrownBy(() -> connectAsUser(cluster, userName, password + "x"))
+                        .hasMessageContaining("authentication failed");
+            }
         }
     }
 

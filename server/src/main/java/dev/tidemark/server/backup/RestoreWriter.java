@@ -1,0 +1,123 @@
+package dev.tidemark.server.backup;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.coordinator.CommitReport;
+import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.gateway.coordinator.SystemWrites;
+import dev.tidemark.gateway.view.UniqueKeyRepair;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** Commits the transactions of a restore. Any thread may call any method. */
+final class RestoreWriter {
+    private static final int MAX_ATTEMPT_COUNT = 20;
+    private static final Duration RETRY_DELAY_INCREMENT = Duration.ofMillis(200);
+
+    private final Coordinator coordinator;
+    private final Cancellation cancellation = new Cancellation();
+    private final String sessionId = "restore-" + UUID.randomUUID();
+    private final AtomicLong transactionCount = new AtomicLong();
+    private final Set<Integer> violatingTableIds = ConcurrentHashMap.newKeySet();
+
+    RestoreWriter(Coordinator coordinator) {
+        this.coordinator = coordinator;
+    }
+
+    /** Releases up to 0.3.0 could store rows that violate a unique constraint. Those get their keys from {@link #rebuildMissingKeys}. */
+    void insertRows(int tableId, List<Row> rows) {
+        Supplier<Statement> insertion = () -> SystemWrites.createInsertion(tableId, openCursor(rows));
+        try {
+            commitStatement(insertion);
+        } catch (SqlException failure) {
+            if (failure.getState() != SqlState.UNIQUE_VIOLATION) {
+                throw failure;
+            }
+            violatingTableIds.add(tableId);
+            commitStatement(() -> omitUniqueKeys(insertion.get(), tableId));
+        }
+    }
+
+    /** Nothing else may remove {@code rows} meanwhile. */
+    void deleteRows(int tableId, List<Row> rows) {
+        commitStatement(() -> SystemWrites.createDeletion(tableId, openCursor(rows)));
+    }
+
+    void rebuildMissingKeys(Catalog saved) {
+        for (int tableId : violatingTableIds) {
+            TableDefinition table = saved.getTable(tableId);
+            System.err.printf(
+                    "warning: rows of table %s violate a unique constraint; drop it, correct the duplicates and add it again%n",
+                    table.name());
+            for (TableDefinition.UniqueConstraint constraint : table.uniqueConstraints()) {
+                runWithRetries(() -> UniqueKeyRepair.rebuildKeys(coordinator, tableId, constraint, cancellation));
+            }
+        }
+    }
+
+    /** Returns false if the version of {@code catalog} is no longer the next one. */
+    boolean tryChangeCatalog(Catalog catalog) {
+        CommitReport report = coordinator.changeCatalog(catalog, List.of(), createTransactionId(), 0, cancellation);
+        if (report != null && report.error() != null) {
+            throw report.error().toException();
+        }
+        return report != null;
+    }
+
+    private void commitStatement(Supplier<Statement> statement) {
+        runWithRetries(() -> SystemWrites.commitStatements(
+                coordinator, List.of(statement.get()), createTransactionId(), cancellation));
+    }
+
+    private TransactionId createTransactionId() {
+        return new TransactionId.Session(sessionId, transactionCount.incrementAndGet());
+    }
+
+    private static Statement omitUniqueKeys(Statement insertion, int tableId) {
+        return new Statement(
+                insertion
+                        .planner()
+                        .compose(catalog -> new Catalog(
+                                catalog.version(),
+                                catalog.nextId(),
+                                Map.of(tableId, catalog.getTable(tableId).withUniqueConstraints(List.of())),
+                                Map.of(),
+                                Map.of(),
+                                Map.of())),
+                insertion.context(),
+                insertion.input());
+    }
+
+    private static UpdateCursor openCursor(List<Row> rows) {
+        return UpdateCursor.of(rows.stream().map(row -> new Update(row, 1)).toList());
+    }
+
+    private static void runWithRetries(Runnable transaction) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                transaction.run();
+                return;
+            } catch (SqlException failure) {
+                if (!failure.getState().isRetryable() || attempt == MAX_ATTEMPT_COUNT) {
+                    throw failure;
+                }
+                Uninterruptibles.sleepUninterruptibly(RETRY_DELAY_INCREMENT.multipliedBy(attempt));
+            }
+        }
+    }
+}

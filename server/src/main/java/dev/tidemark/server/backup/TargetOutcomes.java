@@ -1,0 +1,120 @@
+package dev.tidemark.server.backup;
+
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.outcome.OutcomeRow;
+import dev.tidemark.commit.outcome.PurgedIds;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.gateway.coordinator.ClusterCoordinator;
+import dev.tidemark.sql.catalog.SystemTables;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Replaces the outcomes that the new cluster recorded before the restore where the backup, which has the writes, contradicts them. */
+final class TargetOutcomes {
+    private final ClusterCoordinator coordinator;
+    private final Cancellation cancellation = new Cancellation();
+
+    /** The keys of conflicting rows that workers may discard at any time, so that no transaction may delete them. */
+    private final Set<TransactionId> expiringIds = new HashSet<>();
+
+    private record StoredRow(int tableId, Row row) {}
+
+    TargetOutcomes(ClusterCoordinator coordinator) {
+        this.coordinator = coordinator;
+    }
+
+    /** Call it once the catalog is restoring, which stops new fences. */
+    void deleteConflicts(Path file, BackupFile.Summary backup, RestoreWriter writer) throws IOException {
+        Set<StoredRow> conflicts = findConflicts(file, backup);
+        coordinator.readLatestTimestamp(cancellation);
+        OutcomeHorizon horizon = coordinator.getOutcomes().getHorizon();
+        Map<Integer, List<Row>> rowsByTableId = new HashMap<>();
+        for (StoredRow conflict : conflicts) {
+            TransactionId id = TransactionId.fromKeyColumns(conflict.row());
+            if (OutcomeRow.getTimestamp(conflict.row())
+                    < (id.isPermanent() ? horizon.purgeTimestamp() : horizon.expiryTimestamp())) {
+                expiringIds.add(id);
+            } else {
+                rowsByTableId
+                        .computeIfAbsent(conflict.tableId(), _ -> new ArrayList<>())
+                        .add(conflict.row());
+            }
+        }
+        rowsByTableId.forEach(writer::deleteRows);
+    }
+
+    /** Returns the rows of {@code block} whose keys are free after {@link #deleteConflicts}. */
+    List<Row> listInsertableRows(BackupRecord.Rows block) {
+        return block.rows().stream()
+                .filter(row -> !hasOutcomes(block) || !expiringIds.contains(TransactionId.fromKeyColumns(row)))
+                .toList();
+    }
+
+    private Set<StoredRow> findConflicts(Path file, BackupFile.Summary backup) throws IOException {
+        Map<TransactionId, StoredRow> rowsById = readRequestRows();
+        Set<StoredRow> conflicts = new HashSet<>();
+        if (backup.outcomeHorizon() == null) {
+            // The backup has no outcomes, and may have the write of any id.
+            rowsById.values().stream().filter(TargetOutcomes::isFence).forEach(conflicts::add);
+        } else if (!rowsById.isEmpty()) {
+            BackupFile.readFile(file, block -> {
+                if (hasOutcomes(block)) {
+                    block.rows().forEach(row -> collectConflicts(row, rowsById, conflicts));
+                }
+            });
+        }
+        return conflicts;
+    }
+
+    private static void collectConflicts(
+            Row savedRow, Map<TransactionId, StoredRow> rowsById, Set<StoredRow> conflicts) {
+        for (Outcome outcome : OutcomeRow.decode(savedRow)) {
+            StoredRow conflict = rowsById.get(outcome.id());
+            if (conflict != null && conflicts.add(conflict) && outcome.committed() && isFence(conflict)) {
+                System.err.printf(
+                        "warning: request id \"%s\" is committed in the backup, but the new cluster has reported it as not_committed%n",
+                        ((TransactionId.Request) outcome.id()).text());
+            }
+        }
+    }
+
+    /** Returns the new cluster's rows by the ids that have an outcome in them, and by the ids of the markers of those. */
+    private Map<TransactionId, StoredRow> readRequestRows() {
+        Map<TransactionId, StoredRow> rowsById = new HashMap<>();
+        for (int tableId : List.of(SystemTables.PERMANENT_OUTCOMES.id(), SystemTables.EXPIRING_OUTCOMES.id())) {
+            coordinator
+                    .openSource(cancellation)
+                    .read(ReadSpec.of(tableId, KeyCondition.ALL), coordinator.readLatestTimestamp(cancellation))
+                    .drain(update -> {
+                        StoredRow stored = new StoredRow(tableId, update.row());
+                        for (Outcome outcome : OutcomeRow.decode(update.row())) {
+                            if (outcome.id() instanceof TransactionId.Request id
+                                    && id.getOutcomeTable().id() == tableId) {
+                                rowsById.put(id, stored);
+                                rowsById.put(PurgedIds.computeMarkerId(id), stored);
+                            }
+                        }
+                    });
+        }
+        return rowsById;
+    }
+
+    private static boolean isFence(StoredRow stored) {
+        return !OutcomeRow.decode(stored.row()).getFirst().committed();
+    }
+
+    private static boolean hasOutcomes(BackupRecord.Rows block) {
+        return block.tableId() < SystemTables.FIRST_USER_ID;
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tidemark.systemtests.operations;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static dev.tidemark.systemtests.fixture.SecureNodes.assertInitialPasswordIsRefused;
+import static dev.tidemark.systemtests.fixture.SecureNodes.connectAsUser;
+import static dev.tidemark.systemtests.fixture.SecureNodes.startSecureNode;
+import static dev.tidemark.systemtests.operations.BackupTest.assertRefusal;
+import static dev.tidemark.systemtests.operations.BackupTest.formatRequest;
+import static dev.tidemark.systemtests.operations.BackupTest.lookUpStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.systemtests.fixture.TestCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Restores what earlier releases have removed or forgotten. {@code src/test/backups/known-issues-*.sql} lists what the backups hold. */
+@Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class EarlierBackupTest {
+    private static final String PAYMENT = "INSERT INTO payments VALUES (25)";
+
+    @Test
+    void removedInitialPasswordAndRetryOfARestoredWriteAreRefused() throws Exception {
+        try (TestCluster target = startSecureNode()) {
+            restoreBackup("0.2.0", target);
+            assertInitialPasswordIsRefused(target);
+            try (Connection connection = connectAsUser(target, "operator", "operator-secret")) {
+                assertRefusal(connection, formatRequest("payment", PAYMENT), "TM003");
+                assertThat(lookUpStatus(connection, "payment")).isEqualTo("unknown");
+                assertThat(readLong(connection, "SELECT count(*) FROM payments"))
+                        .isOne();
+                executeAll(connection, PAYMENT, formatRequest("timed:" + System.currentTimeMillis() + ":a", PAYMENT));
+                assertThat(readLong(connection, "SELECT count(*) FROM payments"))
+                        .isEqualTo(3);
+            }
+        }
+    }
+
+    @Test
+    void newPermanentIdsCommitOnceTheRetentionHasPassed() throws Exception {
+        try (TestCluster target = TestCluster.start(1, "outcome-retention-seconds=2");
+                Connection connection = target.connect()) {
+            restoreBackup("0.2.0", target);
+            await().atMost(Duration.ofMinutes(2))
+                    .ignoreExceptionsMatching(
+                            failure -> failure instanceof SQLException error && "TM003".equals(error.getSQLState()))
+                    .untilAsserted(() -> executeAll(connection, formatRequest("new", PAYMENT)));
+            assertThat(lookUpStatus(connection, "new")).isEqualTo("committed");
+        }
+    }
+
+    @Test
+    void idThatAnEarlierReleaseHasPurgedIsUnknownAndThenRefused() throws Exception {
+        try (TestCluster target = TestCluster.start(1);
+                Connection connection = target.connect()) {
+            restoreBackup("0.3.0", target);
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(lookUpStatus(connection, "payment")).isEqualTo("unknown");
+                assertRefusal(connection, formatRequest("payment", PAYMENT), "TM003");
+            }
+            executeAll(connection, formatRequest("new", PAYMENT));
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(lookUpStatus(connection, "new")).isEqualTo("committed");
+            }
+            assertThat(readLong(connection, "SELECT count(*) FROM payments")).isEqualTo(2);
+        }
+    }
+
+    private static void restoreBackup(String release, TestCluster target) throws Exception {
+        target.runBackupCommand(
+                        "restore",
+                        Path.of("src/test/backups/known-issues-" + release + ".backup")
+                                .toAbsolutePath())
+                .getSuccessfulOutput();
+    }
+}

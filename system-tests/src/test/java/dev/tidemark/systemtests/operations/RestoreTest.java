@@ -1,0 +1,251 @@
+package dev.tidemark.systemtests.operations;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static dev.tidemark.systemtests.fixture.SecureNodes.assertInitialPasswordIsRefused;
+import static dev.tidemark.systemtests.fixture.SecureNodes.connectAsUser;
+import static dev.tidemark.systemtests.fixture.SecureNodes.connectWithInitialPassword;
+import static dev.tidemark.systemtests.fixture.SecureNodes.startSecureNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import dev.tidemark.server.admin.AdminClient;
+import dev.tidemark.systemtests.fixture.CommandResult;
+import dev.tidemark.systemtests.fixture.TestCluster;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores unusual data into targets that clients have used. One source writes all backups, and a restore needs a new target. */
+@Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RestoreTest {
+    private static final int MAX_ROW_BYTES = 4 << 20;
+    private static final int UNIQUE_COLUMN_COUNT = 20;
+    private static final int BATCH_COUNT = 20;
+    private static final int BATCH_ROW_COUNT = 5_000;
+
+    private static final String DEEP_PATTERN = "repeat('a?', 9000)";
+
+    @TempDir
+    static Path directory;
+
+    @BeforeAll
+    static void createBackups() throws Exception {
+        try (TestCluster source = TestCluster.start(1, "partitions=4");
+                Connection connection = source.connect()) {
+            executeAll(connection, "CREATE TABLE plates (id int PRIMARY KEY, code int UNIQUE)");
+            source.runBackupCommand("create", directory.resolve("constraint")).getSuccessfulOutput();
+            executeAll(
+                    connection,
+                    "ALTER TABLE plates DROP CONSTRAINT plates_code_key",
+                    "INSERT INTO plates VALUES (1, 7), (2, 7), (3, 8)");
+            source.runBackupCommand("create", directory.resolve("duplicates")).getSuccessfulOutput();
+
+            createEnlargedRow(connection);
+            executeAll(
+                    connection,
+                    "CREATE TABLE rules (id int PRIMARY KEY, name text, pattern text)",
+                    "CREATE MATERIALIZED VIEW matches AS SELECT count(*) FROM rules WHERE name ~ pattern",
+                    "INSERT INTO rules VALUES (1, 'a', 'a'), (2, 'a', " + DEEP_PATTERN + ")");
+            source.runBackupCommand("create", directory.resolve("manifests")).getSuccessfulOutput();
+
+            executeAll(connection, "DROP TABLE manifests");
+            createUniqueKeys(connection);
+            source.runBackupCommand("create", directory.resolve("barcodes")).getSuccessfulOutput();
+
+            executeAll(
+                    connection,
+                    "DROP TABLE barcodes",
+                    "CREATE TABLE payments (amount int)",
+                    formatPayment("committed"),
+                    "CREATE TABLE legs (id int)",
+                    "SET LOCAL tidemark.request_id = 'route'; INSERT INTO legs VALUES (1); UPDATE legs SET id = id + 1",
+                    "ALTER USER tidemark SET tidemark.pipeline_mode = 'atomic'",
+                    "CREATE USER operator ADMINISTRATOR",
+                    "ALTER USER tidemark READ WRITE");
+            source.runBackupCommand("create", directory.resolve("payments")).getSuccessfulOutput();
+
+            try (Connection operator = connectAsUser(source, "operator", "")) {
+                executeAll(operator, "DROP USER tidemark");
+            }
+            source.runBackupCommand("create", directory.resolve("operator")).getSuccessfulOutput();
+        }
+    }
+
+    @Test
+    void initialPasswordOfADroppedUserStaysInvalid() throws Exception {
+        try (TestCluster target = startSecureNode()) {
+            try (Connection connection = connectWithInitialPassword(target)) {
+                executeAll(connection, "CREATE USER owner PASSWORD 'owner-secret' ADMINISTRATOR");
+            }
+            try (Connection owner = connectAsUser(target, "owner", "owner-secret")) {
+                executeAll(owner, "DROP USER tidemark");
+                restoreBackup("payments", target).getSuccessfulOutput();
+                assertThat(readLong(owner, "SELECT count(*) FROM payments")).isOne();
+            }
+
+            assertInitialPasswordIsRefused(target);
+        }
+    }
+
+    @Test
+    void initialUserHasTheRoleAndSettingsOfTheBackup() throws Exception {
+        try (TestCluster target = TestCluster.start(1)) {
+            executeOnCluster(target, "CREATE USER auditor");
+            restoreBackup("payments", target).getSuccessfulOutput();
+            assertThat(queryText(target, "SELECT role FROM tidemark.users WHERE user_name = 'tidemark'"))
+                    .isEqualTo("read_write");
+            assertThat(queryText(target, "SHOW tidemark.pipeline_mode")).isEqualTo("atomic");
+        }
+    }
+
+    @Test
+    void restoreWithoutAnAdministratorIsRefusedBeforeAnyChange() throws Exception {
+        try (TestCluster target = TestCluster.start(1)) {
+            executeOnCluster(target, "CREATE USER operator READ ONLY");
+            assertThat(restoreBackup("operator", target).errorOutput()).contains("no administrator could log in");
+            executeOnCluster(target, "DROP USER operator");
+            restoreBackup("operator", target).getSuccessfulOutput();
+            try (Connection operator = connectAsUser(target, "operator", "")) {
+                assertThat(readLong(operator, "SELECT count(*) FROM payments")).isOne();
+                assertThat(listRows(operator, "SELECT role FROM tidemark.users"))
+                        .containsExactly(List.of("administrator"));
+            }
+        }
+    }
+
+    @Test
+    void restoresManyUniqueConstraintsWhileClientsUseTheTarget() throws Exception {
+        try (TestCluster target = TestCluster.start(1);
+                AdminClient client = new AdminClient(target.getLocalCluster().getNode(1)::loadConfig)) {
+            FutureTask<CommandResult> restore = new FutureTask<>(() -> restoreBackup("barcodes", target));
+            Thread.startVirtualThread(restore);
+            TestCluster.waitUntil(
+                    "the restore has started", () -> client.getState().catalog().isRestoring());
+            assertState(target, "SELECT status FROM tidemark.outcome('scan')", "57P03");
+            executeOnCluster(target, "CREATE USER auditor");
+            restore.get().getSuccessfulOutput();
+            assertThat(queryText(target, "SELECT count(*) FROM barcodes"))
+                    .isEqualTo(String.valueOf(BATCH_COUNT * BATCH_ROW_COUNT));
+            assertThat(queryText(target, "SELECT user_name FROM tidemark.users ORDER BY 1"))
+                    .isEqualTo("auditor, tidemark");
+            assertState(target, "INSERT INTO barcodes (id, code_7) VALUES (0, 1)", "23505");
+        }
+    }
+
+    @Test
+    void restoresAnEnlargedRowAndARowThatFailsAView() throws Exception {
+        try (TestCluster target = TestCluster.start(1)) {
+            restoreBackup("manifests", target).getSuccessfulOutput();
+            assertThat(queryText(target, "SELECT length(body) + length(footer) FROM manifests"))
+                    .isEqualTo(String.valueOf(MAX_ROW_BYTES + 100));
+            assertState(target, "INSERT INTO manifests SELECT 2, body, footer FROM manifests", "54000");
+            assertState(target, "SELECT * FROM matches", "54001");
+            executeOnCluster(target, "DELETE FROM rules WHERE id = 2");
+            assertThat(queryText(target, "SELECT * FROM matches")).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void restoresRowsThatViolateAUniqueConstraint() throws Exception {
+        byte[] definitions = Files.readAllBytes(directory.resolve("constraint"));
+        byte[] rows = Files.readAllBytes(directory.resolve("duplicates"));
+        Files.write(
+                directory.resolve("violation"),
+                Bytes.concat(
+                        Arrays.copyOf(definitions, findHeaderEnd(definitions)),
+                        Arrays.copyOfRange(rows, findHeaderEnd(rows), rows.length)));
+        try (TestCluster target = TestCluster.start(1)) {
+            CommandResult restore = restoreBackup("violation", target);
+            restore.getSuccessfulOutput();
+            assertThat(restore.errorOutput()).contains("rows of table plates violate");
+            assertThat(queryText(target, "SELECT * FROM plates ORDER BY 1")).isEqualTo("1 7, 2 7, 3 8");
+            assertState(target, "INSERT INTO plates VALUES (4, 7)", "23505");
+            assertState(target, "INSERT INTO plates VALUES (4, 8)", "23505");
+        }
+    }
+
+    @Test
+    void restoresAfterLookUpsOnTheTarget() throws Exception {
+        try (TestCluster target = TestCluster.start(1)) {
+            for (String id : List.of("committed", "route/2", "unused")) {
+                executeOnCluster(target, "SELECT status FROM tidemark.outcome('" + id + "')");
+            }
+            CommandResult restore = restoreBackup("payments", target);
+            restore.getSuccessfulOutput();
+            assertThat(restore.errorOutput()).contains("request id \"committed\" is committed in the backup");
+            executeOnCluster(target, formatPayment("committed"));
+            assertState(target, formatPayment("unused"), "55000");
+            assertThat(queryText(target, "SELECT count(*) FROM payments")).isEqualTo("1");
+            assertThat(queryText(target, "SELECT status, transaction_count FROM tidemark.outcome('route')"))
+                    .isEqualTo("committed 2");
+        }
+    }
+
+    /** The header's record follows the magic number, the version, its length and its checksum. */
+    private static int findHeaderEnd(byte[] backup) {
+        return 4 * Integer.BYTES + ByteBuffer.wrap(backup).getInt(2 * Integer.BYTES);
+    }
+
+    private static String queryText(TestCluster cluster, String sql) throws SQLException {
+        try (Connection connection = cluster.connect()) {
+            return SampleDatabase.queryText(connection, sql);
+        }
+    }
+
+    private static void assertState(TestCluster cluster, String sql, String expectedState) throws SQLException {
+        try (Connection connection = cluster.connect()) {
+            BackupTest.assertRefusal(connection, sql, expectedState);
+        }
+    }
+
+    private static void createEnlargedRow(Connection connection) throws SQLException {
+        executeAll(
+                connection,
+                "CREATE TABLE manifests (id int PRIMARY KEY, body text)",
+                "INSERT INTO manifests VALUES (1, repeat('m', %d))".formatted(MAX_ROW_BYTES - 100),
+                "ALTER TABLE manifests ADD COLUMN footer text DEFAULT '%s'".formatted("f".repeat(200)));
+    }
+
+    private static void createUniqueKeys(Connection connection) throws SQLException {
+        String columns = IntStream.range(0, UNIQUE_COLUMN_COUNT)
+                .mapToObj(index -> ", code_" + index + " int UNIQUE")
+                .collect(Collectors.joining());
+        executeAll(connection, "CREATE TABLE barcodes (id int PRIMARY KEY" + columns + ")");
+        for (int batch = 0; batch < BATCH_COUNT; batch++) {
+            executeAll(
+                    connection,
+                    "INSERT INTO barcodes SELECT n%s FROM generate_series(%d, %d) AS n"
+                            .formatted(
+                                    ", n".repeat(UNIQUE_COLUMN_COUNT),
+                                    batch * BATCH_ROW_COUNT + 1,
+                                    (batch + 1) * BATCH_ROW_COUNT));
+        }
+    }
+
+    private static String formatPayment(String requestId) {
+        return BackupTest.formatRequest(requestId, "INSERT INTO payments VALUES (25)");
+    }
+
+    private static void executeOnCluster(TestCluster cluster, String sql) throws SQLException {
+        try (Connection connection = cluster.connect()) {
+            executeAll(connection, sql);
+        }
+    }
+
+    private static CommandResult restoreBackup(String name, TestCluster target) throws Exception {
+        return target.runBackupCommand("restore", directory.resolve(name));
+    }
+}
