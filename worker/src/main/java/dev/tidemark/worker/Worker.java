@@ -60,7 +60,10 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     /** The topology that is stored and in effect. Only the maintenance thread changes it. */
     private volatile Topology topology = Topology.UNINITIALIZED;
 
-    /** The version of the last topology whose removals the supervisors have been told of. */
+    /** The last topology in which the controller saw a serving replica of every partition. */
+    private volatile Topology availableTopology = Topology.UNINITIALIZED;
+
+    /** The version of the last topology that the supervisors were reconciled with. No earlier one removes a replica. */
     private volatile long reconciledVersion;
 
     private Worker(WorkerOptions options, Transport transport, LogFeed feed, MeterRegistry meters) throws IOException {
@@ -103,7 +106,16 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
 
     /** Adopts {@code candidate} shortly, unless a newer topology is known. It does not block. */
     public void updateTopology(Topology candidate) {
-        newestTopology.updateAndGet(known -> candidate.version() > known.version() ? candidate : known);
+        // After an override, the log can reuse the version of a topology that it has lost.
+        newestTopology.updateAndGet(known -> candidate.version() >= known.version() ? candidate : known);
+    }
+
+    /**
+     * Lets the worker delete the replicas that {@code available} does not assign to it. Until every partition is served, they may be the only
+     * ones, because an override can lose the entries that assigned them.
+     */
+    public void allowRemovals(Topology available) {
+        availableTopology = available;
     }
 
     public List<PartitionStatus> getPartitionStatuses() {
@@ -159,15 +171,15 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     /** Stores the topology before acting on it, so that an older one in the replayed log never deletes a replica. */
     private void adoptNewestTopology() throws IOException {
         Topology newest = newestTopology.get();
-        if (newest.version() == topology.version()) {
+        if (newest.equals(topology)) {
             return;
         }
         topologyFile.write(newest);
         topology = newest;
         context.pools().setReplicaCount(newest.listPartitions(nodeId).size());
         for (int partition = 0; partition < newest.getPartitionCount(); partition++) {
-            if (!isAssigned(partition) && !supervisors.containsKey(partition)) {
-                ReplicaSupervisor.deleteData(context.directory(), partition);
+            if (!supervisors.containsKey(partition) && ReplicaSupervisor.hasData(context.directory(), partition)) {
+                supervisors.put(partition, new ReplicaSupervisor(partition, context));
             }
         }
     }
@@ -178,7 +190,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
             ReplicaSupervisor supervisor = supervisors.get(partition);
             if (supervisor == null && isAssigned(partition)) {
                 supervisors.put(partition, new ReplicaSupervisor(partition, context));
-            } else if (supervisor != null && !isAssigned(partition)) {
+            } else if (supervisor != null && !isAssigned(partition) && topology.equals(availableTopology)) {
                 supervisor.requestStop(ReplicaSupervisor.StopMode.DELETE_DATA);
             }
         }

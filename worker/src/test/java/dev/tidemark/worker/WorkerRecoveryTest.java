@@ -211,6 +211,7 @@ class WorkerRecoveryTest {
     @Test
     void removedPartitionsAreDeleted() {
         assignPartitions(1);
+        workers.get(2).allowRemovals(topology);
         waitUntil(() -> workers.get(2).getPartitionStatuses().isEmpty());
         assertThat(directory.resolve("2/partition-0")).doesNotExist();
         assertThat(sendRead(2, KeyCondition.ALL, getStartCursors(), 1).join())
@@ -218,9 +219,36 @@ class WorkerRecoveryTest {
     }
 
     @Test
+    void unassignedReplicasStayUntilTheirTopologyIsAvailable() {
+        workers.get(2).allowRemovals(topology);
+        assignPartitions(3);
+        waitUntil(() -> workers.get(2).getPartitionStatuses().stream()
+                .allMatch(status -> status.topologyVersion() == topology.version()));
+        stopWorker(2);
+        startWorker(2);
+        assertItems(2, ROW_COUNT);
+
+        workers.get(2).allowRemovals(topology);
+        waitUntil(() -> !Files.exists(directory.resolve("2/partition-0")));
+    }
+
+    @Test
+    void topologyReplacesALostOneOfTheSameVersion() {
+        Topology surviving = topology;
+        topology = new Topology(surviving.version() + 1, surviving.nodes(), surviving.replicas());
+        startWorker(3);
+        topology = surviving;
+        assignPartitions(1, 3);
+
+        workers.get(3).updateTopology(topology);
+        assertItems(3, ROW_COUNT);
+    }
+
+    @Test
     void replicaThatIsAssignedAgainReportsOnlyTheCheckpointThatItKeeps() {
         for (int round = 0; round < 3; round++) {
             assignPartitions(1);
+            workers.get(2).allowRemovals(topology);
             waitUntil(() -> workers.get(2).getPartitionStatuses().stream().noneMatch(PartitionStatus::isServing));
             assignPartitions(1, 2);
             long assignedTimestamp = log.getLastTimestamp();

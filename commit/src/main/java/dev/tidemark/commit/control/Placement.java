@@ -111,7 +111,12 @@ final class Placement {
     private void addMissingReplica(int partition) {
         List<Integer> hosts = replicas.get(partition);
         boolean hasSource = hosts.stream().anyMatch(nodeId -> health.isServing(nodeId, partition));
-        if (hasSource && hosts.stream().filter(eligibleWorkers::contains).count() < replicationFactor) {
+        if (!hasSource) {
+            // A worker that returns after an override can hold a replica that only the lost entries assigned to it.
+            eligibleWorkers.stream()
+                    .filter(nodeId -> health.isServing(nodeId, partition))
+                    .forEach(hosts::add);
+        } else if (hosts.stream().filter(eligibleWorkers::contains).count() < replicationFactor) {
             listLiveWorkersByLoad().stream()
                     .filter(nodeId -> !hosts.contains(nodeId))
                     .findFirst()

@@ -457,9 +457,10 @@ public final class Sequencer {
             stageCommits.removeStage(droppedStageId);
         }
         if (record instanceof ControlRecord.TopologyChanged(Topology topology)
-                && topology.version() != entryWriter.getState().topology().version() + 1) {
+                && topology.version() <= entryWriter.getState().topology().version()) {
             return createRefusal(
-                    SqlState.SERIALIZATION_FAILURE, "topology version " + topology.version() + " is not the next one");
+                    SqlState.SERIALIZATION_FAILURE,
+                    "topology version " + topology.version() + " is not above the current one");
         }
         if (!(record instanceof ControlRecord.StageDropped(long stageId))
                 || entryWriter.getState().stages().containsKey(stageId)) {

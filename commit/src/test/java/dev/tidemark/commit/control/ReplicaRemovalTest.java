@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.control.ClusterReport.NodeReport;
 import dev.tidemark.commit.control.ControlProtocol.AssignRoles;
 import dev.tidemark.commit.control.SimulatedController.FakeNode;
 import dev.tidemark.commit.format.Topology;
@@ -103,10 +104,7 @@ class ReplicaRemovalTest {
     void supersedesTopologiesThatTheLogHasLostAndKeepsTheirReplicas() {
         SimulatedController cluster = startCluster(4);
         Topology surviving = cluster.getState().topology();
-        int partition = IntStream.range(0, 12)
-                .filter(index -> !surviving.replicas().get(index).contains(4))
-                .findFirst()
-                .orElseThrow();
+        int partition = findPartitionWithout(surviving, 4);
         long lastTimestamp = cluster.getState().lastTimestamp();
         long lostVersion = surviving.version() + 5;
         var status = new PartitionStatus(
@@ -118,6 +116,26 @@ class ReplicaRemovalTest {
         cluster.controller.tick();
 
         assertThat(cluster.proposedTopology.version()).isEqualTo(lostVersion + 1);
+        assertThat(cluster.proposedTopology.replicas().get(partition)).containsExactlyInAnyOrder(1, 2, 3, 4);
+    }
+
+    @Test
+    void assignsTheOnlyServingReplicaOfAPartitionToItsWorker() {
+        SimulatedController cluster = startCluster(4);
+        Topology topology = cluster.getState().topology();
+        int partition = findPartitionWithout(topology, 4);
+        List.of(1, 2, 3).forEach(nodeId -> cluster.nodes.get(nodeId).running = false);
+        cluster.runFor(ofMillis(2 * NodeReport.LIVENESS_TIMEOUT_MILLIS));
+        long lastTimestamp = cluster.getState().lastTimestamp();
+        long version = topology.version();
+        var status =
+                new PartitionStatus(partition, PartitionStatus.State.SERVING, lastTimestamp, lastTimestamp, version);
+        cluster.hasMajority = false;
+        cluster.controller.acceptHeartbeat(
+                new Heartbeat(cluster.nodes.get(4).identity, version, version, List.of(status), null));
+
+        cluster.controller.tick();
+
         assertThat(cluster.proposedTopology.replicas().get(partition)).containsExactlyInAnyOrder(1, 2, 3, 4);
     }
 
@@ -170,6 +188,13 @@ class ReplicaRemovalTest {
         assertThat(cluster.controller.createReport().balanced()).isTrue();
         assertThat(cluster.getState().topology().replicas())
                 .allSatisfy(hosts -> assertThat(hosts).hasSize(3));
+    }
+
+    private static int findPartitionWithout(Topology topology, int nodeId) {
+        return IntStream.range(0, topology.getPartitionCount())
+                .filter(index -> !topology.replicas().get(index).contains(nodeId))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static SimulatedController startCluster(int nodeCount) {

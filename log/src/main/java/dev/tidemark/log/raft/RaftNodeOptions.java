@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import java.util.function.BooleanSupplier;
 
 /** The JRaft settings of one replica. It also carries the replica's RPC client to the process-wide RPC factory. */
 final class RaftNodeOptions extends NodeOptions {
@@ -28,6 +29,7 @@ final class RaftNodeOptions extends NodeOptions {
     private final RpcClient rpcClient;
     private final LeaderMonitor leaderMonitor;
     private final PauseDetector pauseDetector;
+    private volatile BooleanSupplier isElectionSuspended = () -> false;
 
     /** The replica's storage, which exists before JRaft asks for it. */
     record Storage(LogStorage logStorage, SnapshotStorage snapshotStorage, RaftMetaStorage voteStorage)
@@ -78,9 +80,17 @@ final class RaftNodeOptions extends NodeOptions {
         return rpcClient;
     }
 
+    /** Call this after JRaft has created its timers. */
+    void suspendElectionsWhile(BooleanSupplier condition) {
+        isElectionSuspended = condition;
+    }
+
     /** JRaft reads this whenever it decides whether the leader is still valid. Its timers keep the initial value. */
     @Override
     public int getElectionTimeoutMs() {
+        if (isElectionSuspended.getAsBoolean()) {
+            return Integer.MAX_VALUE;
+        }
         return leaderMonitor.isLeaderGone() ? LeaderMonitor.SILENCE_MILLIS : getLeaderLeaseTimeoutMs();
     }
 

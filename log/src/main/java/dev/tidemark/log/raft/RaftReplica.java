@@ -101,6 +101,11 @@ final class RaftReplica implements AutoCloseable {
         RaftTaskPool.registerGroup(node.getGroupId());
         NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
         Verify.verify(node.init(options), "JRaft cannot start on %s; its log messages give the cause", address);
+        // A replica whose old log names no other member passes every pre-vote, and its rising term aborts the others'
+        // elections.
+        // A known leader must still time out, or this replica would refuse their pre-votes.
+        options.suspendElectionsWhile(
+                () -> !parts.gate().permitsVoteFor(store.getLastEntry()) && node.getLeaderId() == null);
     }
 
     RaftStateMachine getStateMachine() {

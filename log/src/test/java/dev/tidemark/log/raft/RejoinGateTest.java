@@ -96,7 +96,7 @@ class RejoinGateTest {
 
     @ParameterizedTest
     @EnumSource(names = {"EMPTY", "OLD"})
-    void founderOfAGrownClusterWaitsForItsSeeds(DiskFault fault) throws IOException {
+    void founderOfAGrownClusterWaitsForItsSeeds(DiskFault fault) throws IOException, InterruptedException {
         try (LogCluster cluster = new LogCluster(directory, 1).startAll()) {
             NodeAddress founder = LogCluster.createAddress(0);
             List<NodeAddress> seeds = List.of(LogCluster.createAddress(1), LogCluster.createAddress(2));
@@ -123,7 +123,18 @@ class RejoinGateTest {
                             || log.awaitClusterId().isDone());
             assertThat(log.getStatus().waitingFor()).isEqualTo(seeds);
 
+            // The founder gets its restriction, while the others cannot elect a leader yet.
+            cluster.getNetwork().blockLink(seeds.getFirst(), seeds.getLast());
+            cluster.getNetwork().blockLink(seeds.getLast(), seeds.getFirst());
             seeds.forEach(seed -> cluster.startReplica(seed, seeds));
+            waitUntil("the founder is admitted", () -> log.awaitClusterId().isDone());
+            long admittedTerm = log.getStatus().term();
+            Thread.sleep(4L * RaftNodeOptions.ELECTION_TIMEOUT_MILLIS);
+            assertThat(log.getStatus().term())
+                    .as("the term of a replica that cannot win an election")
+                    .isLessThanOrEqualTo(admittedTerm + 1);
+
+            cluster.getNetwork().healPartitions();
             assertAllReplicasHold(cluster, acknowledged);
         }
     }

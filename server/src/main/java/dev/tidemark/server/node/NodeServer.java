@@ -188,6 +188,9 @@ final class NodeServer implements AutoCloseable {
         adoptLogId(response.logId());
         if (worker != null) {
             worker.updateTopology(controller.getTopology());
+            if (response.available()) {
+                worker.allowRemovals(controller.getTopology());
+            }
             frontierLagMicros = listPartitionStatuses().stream()
                     .filter(status -> status.appliedTimestamp() > 0)
                     .mapToLong(status -> response.lastTimestamp() - status.appliedTimestamp())

@@ -8,6 +8,7 @@ import dev.tidemark.server.node.NodeStatus;
 import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -41,12 +42,7 @@ class ForceRejoinTest {
             for (int nodeId = 2; nodeId <= 5; nodeId++) {
                 cluster.launchNode(nodeId);
             }
-            TestCluster.waitUntil(
-                    "the log replicas wait for an operator",
-                    () -> cluster.describeNodes().stream()
-                                    .filter(node -> node.detail().contains("override"))
-                                    .count()
-                            == 3);
+            waitUntilOverrideIsNeeded(cluster);
 
             Path configFile = cluster.getLocalCluster().getDirectory().resolve("conf/node-1.properties");
             assertThat(CommandResult.runTidemark("cluster", "status", "--config", configFile)
@@ -55,13 +51,7 @@ class ForceRejoinTest {
                     .contains("waiting for ["
                             + cluster.getLocalCluster().getNode(4).loadConfig().address());
 
-            for (int nodeId = 3; nodeId <= 4; nodeId++) {
-                cluster.runClusterCommand("force-rejoin", "--accept-data-loss", nodeId)
-                        .getSuccessfulOutput();
-            }
-            TestCluster.waitUntil(
-                    "all nodes serve",
-                    () -> cluster.describeNodes().stream().allMatch(node -> node.state() == NodeStatus.State.SERVING));
+            forceRejoin(cluster);
 
             execute(cluster, 2, "CREATE TABLE lost (name text)");
             for (int nodeId = 1; nodeId <= 2; nodeId++) {
@@ -76,6 +66,52 @@ class ForceRejoinTest {
             assertThat(queryLong(cluster, 1, "SELECT count(DISTINCT id) FROM events"))
                     .isEqualTo(10);
         }
+    }
+
+    @Test
+    void continuesAfterPartitionsMovedInTheLostEntries() throws Exception {
+        Set<Role> log = Set.of(Role.LOG);
+        List<Set<Role>> layout = List.of(Set.of(Role.GATEWAY, Role.WORKER), Set.of(Role.WORKER), log, log, log);
+        try (TestCluster cluster = TestCluster.start(layout, false, "partitions=4", "replication-factor=1")) {
+            cluster.killNodes(4);
+            execute(cluster, 1, "CREATE TABLE accounts AS SELECT n AS id, 2 AS balance FROM generate_series(1, 100) n");
+            cluster.startStoppedNodes();
+            cluster.killNodes(3);
+            Path configFile = cluster.getLocalCluster().getDirectory().resolve("conf/node-1.properties");
+            CommandResult.runTidemark("cluster", "drain", 2, "--config", configFile)
+                    .getSuccessfulOutput();
+            execute(cluster, 1, "UPDATE accounts SET balance = 3");
+            cluster.wipeNode(4);
+            cluster.wipeNode(5);
+            for (int nodeId = 3; nodeId <= 5; nodeId++) {
+                cluster.launchNode(nodeId);
+            }
+            waitUntilOverrideIsNeeded(cluster);
+
+            forceRejoin(cluster);
+
+            assertThat(queryLong(cluster, 1, "SELECT sum(balance) FROM accounts"))
+                    .isEqualTo(200);
+        }
+    }
+
+    private static void waitUntilOverrideIsNeeded(TestCluster cluster) {
+        TestCluster.waitUntil(
+                "the log replicas wait for an operator",
+                () -> cluster.describeNodes().stream()
+                                .filter(node -> node.detail().contains("override"))
+                                .count()
+                        == 3);
+    }
+
+    private static void forceRejoin(TestCluster cluster) throws IOException, InterruptedException {
+        for (int nodeId = 3; nodeId <= 4; nodeId++) {
+            cluster.runClusterCommand("force-rejoin", "--accept-data-loss", nodeId)
+                    .getSuccessfulOutput();
+        }
+        TestCluster.waitUntil(
+                "all nodes serve",
+                () -> cluster.describeNodes().stream().allMatch(node -> node.state() == NodeStatus.State.SERVING));
     }
 
     private static void execute(TestCluster cluster, int nodeId, String sql) throws SQLException {

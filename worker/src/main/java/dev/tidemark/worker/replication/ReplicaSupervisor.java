@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,11 +65,14 @@ public final class ReplicaSupervisor {
                 .start(this::run);
     }
 
-    /** Deletes what an earlier process left of {@code partition}, which no supervisor may be running. */
-    public static void deleteData(Path workerDirectory, int partition) throws IOException {
-        for (String suffix : List.of("", ".incoming", ".corrupt")) {
-            Directories.deleteRecursively(workerDirectory.resolve(DIRECTORY_PREFIX + partition + suffix));
-        }
+    public static boolean hasData(Path workerDirectory, int partition) {
+        return listDirectories(workerDirectory, partition).stream().anyMatch(Files::exists);
+    }
+
+    private static List<Path> listDirectories(Path workerDirectory, int partition) {
+        return Stream.of("", ".incoming", ".corrupt")
+                .map(suffix -> workerDirectory.resolve(DIRECTORY_PREFIX + partition + suffix))
+                .toList();
     }
 
     public @Nullable PartitionReplica findOpenReplica() {
@@ -121,7 +125,9 @@ public final class ReplicaSupervisor {
                 }
             }
             if (stopRequest.join() == StopMode.DELETE_DATA) {
-                deleteData(context.directory(), partition);
+                for (Path path : listDirectories(context.directory(), partition)) {
+                    Directories.deleteRecursively(path);
+                }
             }
         } catch (Throwable e) {
             FailStop.halt("the replica of partition " + partition + " failed", e);
