@@ -83,6 +83,11 @@ class DataflowPropertyTest {
     }
 
     @Test
+    void joinsWithChangingThresholdsEqualRecomputation() {
+        checkSeeds(PlanGenerator::generateThresholdPlan, DataflowPropertyTest::assertAdvancingEqualsRecomputation);
+    }
+
+    @Test
     void resultDependsOnlyOnRowsThatWereRead() {
         checkSeeds(generator -> generator.generatePlan(3), scenario -> {
             FakeDatabase database = scenario.database;

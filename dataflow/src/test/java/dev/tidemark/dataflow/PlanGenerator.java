@@ -166,6 +166,37 @@ public final class PlanGenerator {
                 : generateAggregate(plan, plan.types().size());
     }
 
+    /** Returns a join of which one input is mostly used in comparisons with the other, like the cutoff of a sweep. */
+    Plan generateThresholdPlan() {
+        Plan thresholds = generateScan();
+        if (random.nextInt(3) == 0) {
+            Plan groups = generateAggregate(thresholds, 4);
+            thresholds = generateProjection(groups, 4);
+        }
+        boolean isLeft = random.nextBoolean();
+        int matchedOffset = isLeft ? 4 : 0;
+        Supplier<Expression> operands =
+                () -> Expressions.remapColumns(generateExpression(4), column -> column + matchedOffset);
+        Supplier<Expression> comparisons = () -> new Expression.Comparison(
+                choose(List.of(ComparisonOperator.values())),
+                operands.get(),
+                Expressions.remapColumns(generateExpression(4), column -> column + 4 - matchedOffset));
+        List<Expression> terms = generateList(1 + random.nextInt(3), comparisons);
+        Plan.JoinKind kind = random.nextBoolean() ? Plan.JoinKind.INNER : choose(List.of(Plan.JoinKind.values()));
+        int matchedKey = random.nextInt(3);
+        Plan plan = new Plan.Join(
+                kind,
+                isLeft ? thresholds : generateScan(),
+                isLeft ? generateScan() : thresholds,
+                generateList(random.nextInt(2), () -> new Plan.JoinKey(isLeft ? 0 : matchedKey, isLeft ? matchedKey : 0, false)),
+                random.nextBoolean() ? new Expression.And(terms) : new Expression.Or(terms));
+        if (plan.types().size() == 4) {
+            return plan;
+        }
+        plan = random.nextInt(3) == 0 ? new Plan.Filter(plan, comparisons.get()) : plan;
+        return new Plan.Project(plan, List.of(operands.get(), random.nextInt(4) == 0 ? generateExpression(8) : operands.get()));
+    }
+
     private Plan generateValues() {
         return new Plan.Values(
                 generateList(random.nextInt(4), () -> generateList(4, () -> createConstant(generateValue()))),

@@ -27,7 +27,7 @@ public final class DataflowPlan {
 
     private DataflowPlan(Plan plan, Catalog catalog, boolean isWrite) {
         PhysicalPlanner.Result physical = new PhysicalPlanner(catalog).planStatement(plan);
-        Node node = new NodeCompiler(catalog).compile(physical.root());
+        Node node = new NodeCompiler(catalog, isWrite).compile(physical.root());
         this.root = isWrite && physical.parallelWrite() ? new ParallelJoinNode(node, null, true) : node;
         this.width = plan.types().size();
         this.linear = physical.linear();

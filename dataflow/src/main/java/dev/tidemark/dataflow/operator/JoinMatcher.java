@@ -112,10 +112,13 @@ final class JoinMatcher {
     }
 
     /** Returns false if the changes of one key certainly leave the output as it is, so that no left row is needed. */
-    boolean mayAffectOutput(RowBucket changes, RowBucket current) {
+    boolean mayAffectOutput(Bytes key, RowBucket changes, RowIndex current) {
         long countChange = changes.getUnlistedCount();
-        return !changes.getEntries().isEmpty()
-                || (countChange != 0 && (current.getUnlistedCount() == 0 || current.getUnlistedCount() == countChange));
+        if (countChange == 0) {
+            return !changes.getEntries().isEmpty();
+        }
+        long currentCount = current.getBucket(key).getUnlistedCount();
+        return !changes.getEntries().isEmpty() || currentCount == 0 || currentCount == countChange;
     }
 
     private void addExistenceRow(Row left, long diff, List<Update> output) {
@@ -127,22 +130,7 @@ final class JoinMatcher {
         RowBucket bucket = index.getBucket(key);
         long matchCount = bucket.getUnlistedCount();
         for (Update right : selectCandidates(left.row(), bucket, context)) {
-            if (rightKeys.isError(right.row())) {
-                addError(left, right, ErrorRows.getError(right.row()), output);
-                continue;
-            }
-            Row pair = left.row().concat(right.row());
-            try {
-                if (residual == null || residual.isTrue(pair, context)) {
-                    matchCount += right.diff();
-                    if (outputsPairs) {
-                        output.add(new Update(pair, Math.multiplyExact(left.diff(), right.diff())));
-                    }
-                }
-            } catch (SqlException e) {
-                e.throwIfAbort();
-                addError(left, right, e.getError(), output);
-            }
+            matchCount += joinPair(left, right, context, output) ? right.diff() : 0;
         }
         for (Update right : index.getUnknownKeyRows().getEntries()) {
             if (haveEqualKnownKeys(left.row(), right.row())) {
@@ -150,6 +138,26 @@ final class JoinMatcher {
             }
         }
         return matchCount;
+    }
+
+    /** Adds the joined row or the error of two rows with equal keys, and returns whether they match. */
+    boolean joinPair(Update left, Update right, StatementContext context, List<Update> output) {
+        if (rightKeys.isError(right.row())) {
+            addError(left, right, ErrorRows.getError(right.row()), output);
+            return false;
+        }
+        Row pair = left.row().concat(right.row());
+        try {
+            boolean isMatch = residual == null || residual.isTrue(pair, context);
+            if (isMatch && outputsPairs) {
+                output.add(new Update(pair, Math.multiplyExact(left.diff(), right.diff())));
+            }
+            return isMatch;
+        } catch (SqlException e) {
+            e.throwIfAbort();
+            addError(left, right, e.getError(), output);
+            return false;
+        }
     }
 
     private Iterable<Update> selectCandidates(Row left, RowBucket bucket, StatementContext context) {

@@ -1,19 +1,27 @@
 package dev.tidemark.dataflow.operator;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.physical.PhysicalPlan;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** A compiled {@link PhysicalPlan.Join}. */
+/**
+ * A compiled {@link PhysicalPlan.Join}.
+ *
+ * @param leftThresholds for changes of the left input. It yields null if they are always joined with all their matches.
+ * @param rightThresholds the same for the right input
+ */
 record JoinNode(
         JoinMatcher matcher,
         Node left,
         Supplier<JoinInput> leftLookup,
         JoinInput right,
         boolean opensRightEarly,
-        boolean rightConstant)
+        boolean rightConstant,
+        Supplier<@Nullable JoinThresholds> leftThresholds,
+        Supplier<@Nullable JoinThresholds> rightThresholds)
         implements Node {
     @Override
     public Operator start(Execution execution) {

@@ -1,5 +1,9 @@
 package dev.tidemark.dataflow.operator;
 
+import java.util.Collection;
+import com.google.common.collect.Maps;
+import java.util.Objects;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
@@ -25,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The change of a join is (old left) join (right changes) plus (left changes) join (new right). The second term is the
  * same as a load. The first finds the old left rows in memory or, once they are too many, by a look-up at the old
- * timestamp.
+ * timestamp. In both terms, a replaced row is joined only with the rows that it {@linkplain JoinThresholds affects}.
  */
 final class JoinOperator implements Operator {
     /** The most batches of left rows whose right rows are read at the same time. */
@@ -35,6 +39,11 @@ final class JoinOperator implements Operator {
     private static final int MAX_SLICE_SIZE = 4 * Cursors.BATCH_SIZE;
 
     private static final int MAX_OPEN_SLICES = 4;
+
+    /** The buffer of left changes holds the memory of a sort run divided by this. */
+    private static final int LEFT_BUFFER_DIVISOR = 4;
+
+    private static final int BUFFERED_CHANGE_BYTES = 256;
 
     private final JoinNode node;
     private final JoinMatcher matcher;
@@ -48,12 +57,17 @@ final class JoinOperator implements Operator {
     /** Whether the left input is tracked whole. A look-up would also return rows whose keys the parent never loaded. */
     private boolean mayDropLeftRows;
 
+    /** The left rows for the thresholds of right rows, and the reverse. Each is created at the first change of the other input. */
+    private @Nullable OperandIndex leftOperands;
+
+    private @Nullable OperandIndex rightOperands;
+
     JoinOperator(JoinNode node, Execution execution) {
         this.node = node;
         this.matcher = node.matcher();
         this.execution = execution;
         this.left = node.left().start(execution);
-        this.right = new JoinRightState(node.right(), matcher, execution);
+        this.right = new JoinRightState(node.right(), matcher, execution, this::indexRightRow);
         if (execution.isLive() && !node.rightConstant()) {
             leftRows = new RowIndex(matcher.getLeftKeys(), RowIndex.Storage.ENCODED, execution);
         }
@@ -84,12 +98,109 @@ final class JoinOperator implements Operator {
                         matcher.getRightKeys().columns()),
                 afterTimestamp,
                 timestamp);
+        UpdateCursor leftChanges = left.advance(afterTimestamp, timestamp);
         return Cursors.concatenate(List.of(
                 Cursors.flatten(slices::pollOutput, slices::close),
-                new ProbeQueue(left.advance(afterTimestamp, timestamp), timestamp).openOutput()));
+                Cursors.defer(leftChanges, () -> joinLeftChanges(Cursors.iterateUpdates(leftChanges), timestamp))));
+    }
+
+    private UpdateCursor joinLeftChanges(PeekingIterator<Update> changes, long timestamp) {
+        if (rightOperands == null && changes.hasNext() && node.leftThresholds().get() instanceof JoinThresholds thresholds) {
+            rightOperands = new OperandIndex(thresholds, matcher.getRightKeys(), execution);
+        }
+        OperandIndex operands = rightOperands;
+        if (operands == null) {
+            return new ProbeQueue(Cursors.fromIterator(changes), timestamp).openOutput();
+        }
+        Execution memory = execution.createChild(false);
+        Map<Bytes, RowBucket> changesByKey = bufferLeftChanges(changes, memory);
+        Map<Bytes, List<RangeSet<Bytes>>> rangesByKey = new LinkedHashMap<>();
+        Map<Bytes, List<Update>> replacements = new LinkedHashMap<>();
+        List<Update> otherChanges = new ArrayList<>();
+        changesByKey.forEach((key, bucket) -> {
+            List<RangeSet<Bytes>> ranges = operands.findAffectedRanges(key, bucket);
+            if (ranges == null) {
+                otherChanges.addAll(bucket.getEntries());
+            } else {
+                rangesByKey.put(key, ranges);
+                replacements.put(key, bucket.getEntries());
+                bucket.getEntries().forEach(update -> keepLeftRow(key, update));
+            }
+        });
+        UpdateCursor remaining = Cursors.fromIterator(Iterators.concat(otherChanges.iterator(), changes));
+        return Cursors.withCloseAction(
+                Cursors.concatenate(List.of(
+                        joinLeftReplacements(replacements, rangesByKey, operands, timestamp),
+                        new ProbeQueue(remaining, timestamp).openOutput())),
+                memory::close);
+    }
+
+    /** Consolidates the left changes of an inner join by key, up to the first error row or the limit on {@code memory}. */
+    private Map<Bytes, RowBucket> bufferLeftChanges(PeekingIterator<Update> changes, Execution memory) {
+        Map<Bytes, RowBucket> changesByKey = new LinkedHashMap<>();
+        long remainingBytes = execution.getLimits().sortRunBytes() / LEFT_BUFFER_DIVISOR;
+        while (remainingBytes > 0 && changes.hasNext() && !matcher.getLeftKeys().isError(changes.peek().row())) {
+            Update update = changes.next();
+            Bytes key = matcher.encodeLeftKey(update.row());
+            if (key != null) {
+                RowBucket bucket = changesByKey.computeIfAbsent(key, _ -> new RowBucket());
+                int previousSize = bucket.getEntries().size();
+                bucket.add(update);
+                long byteCount = (bucket.getEntries().size() - previousSize) * (BUFFERED_CHANGE_BYTES + Execution.estimateBytes(update.row()));
+                remainingBytes -= byteCount;
+                memory.reserveBytes(byteCount);
+                if (bucket.isEmpty()) {
+                    changesByKey.remove(key);
+                }
+            }
+        }
+        return changesByKey;
+    }
+
+    /** Joins the left changes of each key with the right rows in its ranges. No request for right rows may be open. */
+    private UpdateCursor joinLeftReplacements(
+            Map<Bytes, List<Update>> changesByKey, Map<Bytes, List<RangeSet<Bytes>>> rangesByKey, OperandIndex operands, long timestamp) {
+        if (right.isCorrelated()) {
+            List<Row> rows = changesByKey.values().stream().flatMap(List::stream).map(Update::row).toList();
+            for (List<Row> batch : Lists.partition(rows, Cursors.BATCH_SIZE)) {
+                try (JoinRightState.Request request = right.requestMatches(batch, timestamp)) {
+                    request.awaitRows();
+                }
+            }
+        }
+        Map<Bytes, Row> samples = Maps.transformValues(changesByKey, updates -> updates.getFirst().row());
+        UpdateCursor affectedRows = operands.openAffectedRows(rangesByKey, keys -> {
+            Iterator<List<Bytes>> batches = Iterators.partition(keys.iterator(), Cursors.BATCH_SIZE);
+            return Cursors.flatten(() -> batches.hasNext() ? openRightRows(batches.next(), samples, timestamp) : null, () -> {});
+        });
+        return execution.mapUpdates(affectedRows, (match, output) -> {
+            for (Update change : Objects.requireNonNull(changesByKey.get(matcher.getRightKeys().encodeKey(match.row())))) {
+                matcher.joinPair(change, match, execution.getContext(), output);
+            }
+        });
+    }
+
+    /** Returns the right rows with {@code keys}, for each of which {@code samples} has a left row. */
+    private UpdateCursor openRightRows(List<Bytes> keys, Map<Bytes, Row> samples, long timestamp) {
+        JoinRightState.Request request = right.requestMatches(keys.stream().map(samples::get).toList(), timestamp);
+        return Cursors.withCloseAction(
+                Cursors.defer(Cursors.EMPTY, () -> openKeptRows(request.awaitRows(), keys)), request::close);
+    }
+
+    private static UpdateCursor openKeptRows(RowIndex index, Collection<? extends @Nullable Bytes> keys) {
+        return Cursors.fromIterator(Iterators.concat(Iterators.transform(keys.iterator(), index::iterateRows)));
+    }
+
+    private void indexRightRow(Update update) {
+        if (rightOperands != null) {
+            rightOperands.applyUpdate(matcher.getRightKeys().encodeKey(update.row()), update);
+        }
     }
 
     private void keepLeftRow(Bytes key, Update update) {
+        if (leftOperands != null) {
+            leftOperands.applyUpdate(key, update);
+        }
         if (leftRows == null) {
             return;
         }
@@ -261,9 +372,9 @@ final class JoinOperator implements Operator {
             RowIndex current = request.awaitRows();
             slice.samples()
                     .keySet()
-                    .removeIf(key -> !matcher.mayAffectOutput(slice.changes().getBucket(key), current.getBucket(key)));
+                    .removeIf(key -> !matcher.mayAffectOutput(key, slice.changes().getBucket(key), current));
             UpdateCursor output = execution.mapUpdates(
-                    hasUnknownKey ? openAllLeftRows() : openLeftRows(slice.samples()),
+                    hasUnknownKey ? openAllLeftRows() : openAffectedLeftRows(slice),
                     (update, rows) ->
                             matcher.joinRightChanges(update, slice.changes(), current, execution.getContext(), rows));
             return Cursors.withCloseAction(output, () -> {
@@ -286,9 +397,30 @@ final class JoinOperator implements Operator {
                     slice.changes().add(key, update);
                     slice.samples().putIfAbsent(key, update.row());
                     right.applyChange(key, update);
+                    indexRightRow(update);
                 }
             }
             return slice;
+        }
+
+        private UpdateCursor openAffectedLeftRows(Slice slice) {
+            if (leftOperands == null && node.rightThresholds().get() instanceof JoinThresholds thresholds) {
+                leftOperands = new OperandIndex(thresholds, matcher.getLeftKeys(), execution);
+            }
+            OperandIndex operands = leftOperands;
+            if (operands == null) {
+                return openLeftRows(slice.samples());
+            }
+            Map<Bytes, List<RangeSet<Bytes>>> rangesByKey = new LinkedHashMap<>();
+            for (Bytes key : slice.samples().keySet()) {
+                List<RangeSet<Bytes>> ranges = operands.findAffectedRanges(key, slice.changes().getBucket(key));
+                if (ranges != null) {
+                    rangesByKey.put(key, ranges);
+                }
+            }
+            return Cursors.concatenate(List.of(
+                    openLeftRows(Maps.filterKeys(slice.samples(), key -> !rangesByKey.containsKey(key))),
+                    operands.openAffectedRows(rangesByKey, keys -> openLeftRows(Maps.filterKeys(slice.samples(), keys::contains)))));
         }
 
         private UpdateCursor openLeftRows(Map<Bytes, Row> samples) {
@@ -307,10 +439,6 @@ final class JoinOperator implements Operator {
             return leftRows == null
                     ? node.leftLookup().get().evaluate(null, afterTimestamp, execution)
                     : openKeptRows(leftRows, Collections.singleton(null));
-        }
-
-        private static UpdateCursor openKeptRows(RowIndex index, Set<? extends @Nullable Bytes> keys) {
-            return Cursors.fromIterator(Iterators.concat(Iterators.transform(keys.iterator(), index::iterateRows)));
         }
 
         void close() {

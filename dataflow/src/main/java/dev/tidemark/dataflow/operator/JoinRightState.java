@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import java.util.function.Consumer;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -50,6 +51,7 @@ final class JoinRightState {
     private final JoinInput input;
     private final JoinMatcher matcher;
     private final Execution execution;
+    private final Consumer<Update> correlatedRowListener;
     private Strategy strategy;
     private Execution operatorExecution;
     private Operator operator;
@@ -60,7 +62,9 @@ final class JoinRightState {
     /** The timestamp of the rows in {@link #index}, for an input that can only be looked up whole. */
     private long cachedTimestamp = Long.MIN_VALUE;
 
-    JoinRightState(JoinInput input, JoinMatcher matcher, Execution execution) {
+    /** {@code correlatedRowListener} receives the rows of correlated loads, which unlike other loads add rows to keys that were requested before. */
+    JoinRightState(JoinInput input, JoinMatcher matcher, Execution execution, Consumer<Update> correlatedRowListener) {
+        this.correlatedRowListener = correlatedRowListener;
         this.input = input;
         this.matcher = matcher;
         this.execution = execution;
@@ -80,7 +84,13 @@ final class JoinRightState {
         }
         return switch (strategy) {
             case LOAD_ALL -> requestAllRows(timestamp);
-            case LOAD_CORRELATED -> new Request(operator.loadRows(leftRows, timestamp), index, false);
+            case LOAD_CORRELATED -> {
+                UpdateCursor rows = execution.mapUpdates(operator.loadRows(leftRows, timestamp), (update, output) -> {
+                    correlatedRowListener.accept(update);
+                    output.add(update);
+                });
+                yield new Request(rows, index, false);
+            }
             case LOOK_UP -> lookUpRows(leftRows, matcher.getLeftKeys(), timestamp);
             case LOAD_KEYS -> {
                 List<Row> keys = input.collectNewKeys(leftRows, matcher.getLeftKeys(), loadedKeys);
@@ -88,6 +98,11 @@ final class JoinRightState {
                 yield new Request(keys.isEmpty() ? Cursors.EMPTY : operator.loadRows(keys, timestamp), index, false);
             }
         };
+    }
+
+    /** Returns whether the loaded rows depend on other columns of the left rows than their keys. */
+    boolean isCorrelated() {
+        return strategy == Strategy.LOAD_CORRELATED;
     }
 
     Request requestAllRows(long timestamp) {

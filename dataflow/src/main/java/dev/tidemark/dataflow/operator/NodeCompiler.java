@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.sql.plan.LinearPlan;
 import com.google.common.base.Suppliers;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
@@ -20,8 +21,16 @@ import org.jspecify.annotations.Nullable;
 final class NodeCompiler {
     private final Catalog catalog;
 
+    /** Only the joins of a write keep an {@link OperandIndex}. In a dataflow that runs indefinitely it would grow to a copy of its table. */
+    private final boolean isWrite;
+
     NodeCompiler(Catalog catalog) {
+        this(catalog, false);
+    }
+
+    NodeCompiler(Catalog catalog, boolean isWrite) {
         this.catalog = catalog;
+        this.isWrite = isWrite;
     }
 
     /** Returns a node that loads all rows of {@code plan}, which is a part of a view's definition. */
@@ -36,6 +45,8 @@ final class NodeCompiler {
 
     Node compile(PhysicalPlan plan) {
         return switch (plan) {
+            case PhysicalPlan.Project project ->
+                compileStep(project).apply(compileForConsumers(project.input(), project.expressions()));
             case PhysicalPlan.Step step -> compileStep(step).apply(compile(step.input()));
             case PhysicalPlan.Values values -> ConstantNode.compileValues(values.plan());
             case PhysicalPlan.Input _ ->
@@ -97,15 +108,34 @@ final class NodeCompiler {
             case PhysicalPlan.Project project ->
                 input -> new ProjectNode(input, project.expressions(), project.inputWidth());
             case PhysicalPlan.FlatMap flatMap -> input -> new FlatMapNode(input, flatMap.plan(), flatMap.consumer());
-            case PhysicalPlan.Join join -> {
-                JoinMatcher matcher = new JoinMatcher(join.plan());
-                Supplier<JoinInput> leftLookup = Suppliers.memoize(
-                        () -> compileJoinSide(join.leftLookup().get(), null));
-                JoinInput right = compileJoinSide(join.right(), join.correlatedRight());
-                yield left ->
-                        new JoinNode(matcher, left, leftLookup, right, join.opensRightEarly(), join.rightConstant());
-            }
+            case PhysicalPlan.Join join -> compileJoin(join, () -> LinearPlan.createColumns(join.plan().types()));
         };
+    }
+
+    /** Compiles {@code plan} for a projection, so that it may omit changes that cancel in the values of {@code consumers}. */
+    private Node compileForConsumers(PhysicalPlan plan, List<Expression> consumers) {
+        return switch (plan) {
+            case PhysicalPlan.Filter filter -> {
+                List<Expression> expressions = new ArrayList<>(consumers);
+                expressions.add(filter.predicate());
+                yield compileStep(filter).apply(compileForConsumers(filter.input(), expressions));
+            }
+            case PhysicalPlan.Join join -> compileJoin(join, () -> consumers).apply(compile(join.input()));
+            default -> compile(plan);
+        };
+    }
+
+    private UnaryOperator<Node> compileJoin(PhysicalPlan.Join join, Supplier<List<Expression>> consumers) {
+        JoinMatcher matcher = new JoinMatcher(join.plan());
+        Supplier<JoinInput> leftLookup = Suppliers.memoize(() -> compileJoinSide(join.leftLookup().get(), null));
+        JoinInput right = compileJoinSide(join.right(), join.correlatedRight());
+        // Whether a left row has any match depends on all right rows.
+        Supplier<@Nullable JoinThresholds> leftThresholds = () ->
+                isWrite && !matcher.testsExistence() ? JoinThresholds.create(join.plan(), consumers.get(), true) : null;
+        Supplier<@Nullable JoinThresholds> rightThresholds =
+                () -> isWrite ? JoinThresholds.create(join.plan(), consumers.get(), false) : null;
+        return left -> new JoinNode(
+                matcher, left, leftLookup, right, join.opensRightEarly(), join.rightConstant(), leftThresholds, rightThresholds);
     }
 
     /** Compiles {@code plan} as a function of the node that stands for its {@link PhysicalPlan.OrderedScan}. */
@@ -185,7 +215,7 @@ final class NodeCompiler {
         columns.add(new Expression.Constant(1L, SqlType.INT8));
         columns.addAll(layout.sums());
         Node rows = new ProjectNode(
-                compile(aggregate.input()),
+                compileForConsumers(aggregate.input(), columns),
                 columns,
                 aggregate.plan().input().types().size());
         Node additiveRows = switch (aggregate.parallelism()) {

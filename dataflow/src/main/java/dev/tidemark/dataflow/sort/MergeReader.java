@@ -14,7 +14,7 @@ public final class MergeReader {
     private final List<RunPosition> positions;
     private final ObjectHeapPriorityQueue<RunPosition> heap;
     private final EncodedEntry current = new EncodedEntry();
-    private byte[] prefix = Bytes.EMPTY.getArray();
+    private byte[] lastPrefix = Bytes.EMPTY.getArray();
     private boolean positioned;
 
     MergeReader(List<SortedRun> runs) {
@@ -22,9 +22,9 @@ public final class MergeReader {
         heap = new ObjectHeapPriorityQueue<>(runs.size(), RunPosition::compareEntries);
     }
 
-    /** Moves to the next entry with the prefix of the last seek, and returns false if there is none. */
+    /** Moves to the next entry in the range of the last seek, and returns false if there is none. */
     public boolean moveToNext() {
-        while (!heap.isEmpty() && heap.first().entry.comparePrefix(prefix) == 0) {
+        while (!heap.isEmpty() && heap.first().entry.comparePrefix(lastPrefix) <= 0) {
             long firstWord = heap.first().firstWord;
             current.moveTo(heap.first().entry);
             restoreHeap(heap.first().moveToNext());
@@ -49,7 +49,7 @@ public final class MergeReader {
         return current.getDiff();
     }
 
-    /** Returns the remaining entries with the prefix of the last seek. */
+    /** Returns the remaining entries in the range of the last seek. */
     public Iterator<Update> iterateUpdates() {
         return new AbstractIterator<>() {
             @Override
@@ -65,15 +65,16 @@ public final class MergeReader {
 
     /** Returns whether a seek to {@code newPrefix} must return to entries that this reader may have passed. */
     boolean isBehind(Bytes newPrefix) {
-        Bytes oldPrefix = Bytes.wrap(prefix);
+        Bytes oldPrefix = Bytes.wrap(lastPrefix);
         return positioned && (newPrefix.compareTo(oldPrefix) <= 0 || newPrefix.startsWith(oldPrefix));
     }
 
-    /** Restricts the reader to the entries whose key starts with {@code newPrefix}, and moves before the first. */
-    void seek(Bytes newPrefix) {
-        boolean restarts = !positioned || isBehind(newPrefix);
+    /** Restricts the reader to the entries whose key has a prefix from {@code lowerPrefix} to {@code upperPrefix}, and moves before the first. */
+    void seek(Bytes lowerPrefix, Bytes upperPrefix) {
+        boolean restarts = !positioned || isBehind(lowerPrefix);
         positioned = true;
-        prefix = newPrefix.getArray();
+        byte[] prefix = lowerPrefix.getArray();
+        lastPrefix = upperPrefix.getArray();
         if (restarts) {
             heap.clear();
             for (RunPosition position : positions) {

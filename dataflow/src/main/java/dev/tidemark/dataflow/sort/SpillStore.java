@@ -82,8 +82,13 @@ public final class SpillStore implements AutoCloseable {
      * next call of any method of this store.
      */
     public MergeReader findRows(Bytes prefix) {
+        return findRows(prefix, prefix);
+    }
+
+    /** As {@link #findRows(Bytes)}, for all prefixes from {@code lowerPrefix} to {@code upperPrefix}, both included. */
+    public MergeReader findRows(Bytes lowerPrefix, Bytes upperPrefix) {
         MergeReader current = reader;
-        if (current == null || modified || (current.isBehind(prefix) && findCompactionStart() < runs.size())) {
+        if (current == null || modified || (current.isBehind(lowerPrefix) && findCompactionStart() < runs.size())) {
             finishRuns();
             if (current != null) {
                 compactRuns();
@@ -98,7 +103,7 @@ public final class SpillStore implements AutoCloseable {
             reader = current;
             modified = false;
         }
-        current.seek(prefix);
+        current.seek(lowerPrefix, upperPrefix);
         return current;
     }
 
@@ -202,7 +207,7 @@ public final class SpillStore implements AutoCloseable {
             blocks.reserveBytes(sumMergeBytes(inputs));
             SortedRun.Builder output = new SortedRun.Builder(sumSizes(inputs) < maxBufferBytes ? null : openFile());
             MergeReader merged = new MergeReader(inputs);
-            merged.seek(Bytes.EMPTY);
+            merged.seek(Bytes.EMPTY, Bytes.EMPTY);
             while (merged.moveToNext()) {
                 cancellation.throwIfCancelled();
                 output.append(merged.getEntry());

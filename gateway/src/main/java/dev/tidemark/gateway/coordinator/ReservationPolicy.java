@@ -20,6 +20,9 @@ final class ReservationPolicy {
     /** After this many attempts without a reservation, a slow catch-up is taken to be permanent. */
     private static final int MAX_SKIPPED_COUNT = 8;
 
+    /** A large transaction fails once this many reservations have timed out, with no catch-up since the first that would fit one. */
+    private static final int MAX_EXPIRED_COUNT = 2;
+
     private final long ownerId;
 
     /** The shortest call to the sequencer so far, because a deferred one says nothing about the log's latency; or 0. */
@@ -27,6 +30,8 @@ final class ReservationPolicy {
 
     private int grantedCount;
     private int skippedCount;
+    private int expiredCount;
+    private boolean isReserved;
 
     ReservationPolicy(long ownerId) {
         this.ownerId = ownerId;
@@ -35,6 +40,12 @@ final class ReservationPolicy {
     /** Returns the terms for an attempt whose catch-up took {@code catchUpNanos}, of a transaction that is small or not. */
     ReservationRequest createRequest(long catchUpNanos, boolean isSmall) {
         long catchUpMicros = TimeUnit.NANOSECONDS.toMicros(catchUpNanos);
+        if (isSmall || catchUpMicros <= ReservationRequest.MAX_TIMEOUT_MICROS) {
+            expiredCount = 0;
+        } else if (isReserved) {
+            expiredCount++;
+        }
+        isReserved = false;
         long neededMicros = CATCH_UP_FACTOR * catchUpMicros;
         boolean isOverdue = skippedCount >= MAX_SKIPPED_COUNT;
         // The catch-ups of a large transaction get shorter by themselves, and those of a small one do not.
@@ -49,7 +60,8 @@ final class ReservationPolicy {
     void recordMismatch(SequencerResponse.Mismatch mismatch, long callNanos) {
         long micros = TimeUnit.NANOSECONDS.toMicros(callNanos);
         callMicros = callMicros == 0 ? micros : Math.min(callMicros, micros);
-        if (mismatch.reserved()) {
+        isReserved = mismatch.reserved();
+        if (isReserved) {
             grantedCount++;
             skippedCount = 0;
         } else if (mismatch.retryDelayMicros() == 0) {
@@ -59,6 +71,6 @@ final class ReservationPolicy {
 
     /** Returns whether the round has had so many reservations that it must fail. */
     boolean isExhausted() {
-        return grantedCount > MAX_GRANTED_COUNT;
+        return grantedCount > MAX_GRANTED_COUNT || expiredCount >= MAX_EXPIRED_COUNT;
     }
 }

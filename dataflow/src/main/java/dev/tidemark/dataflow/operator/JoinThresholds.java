@@ -1,0 +1,231 @@
+package dev.tidemark.dataflow.operator;
+
+import dev.tidemark.core.Interval;
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.expression.Sleep;
+import java.util.ArrayList;
+import java.util.BitSet;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.function.ExpressionCompiler;
+import dev.tidemark.sql.expression.Expressions;
+import java.util.HashMap;
+import dev.tidemark.core.KeyCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import dev.tidemark.sql.plan.Plan;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.sql.expression.StatementContext;
+import com.google.common.collect.TreeRangeSet;
+import java.util.TreeSet;
+import dev.tidemark.core.Update;
+/**
+ * Determines which rows of one join input, the <em>matched</em> one, are affected when rows of the <em>changed</em> input are
+ * replaced. Any thread may use it.
+ *
+ * <p>The join's condition and the consumers of its output use a changed row in two ways. A <em>threshold</em> is compared with an
+ * <em>operand</em> of the matched row, as {@code d.scanned_at - interval '6 hours'} is with {@code h.created_at}. Every other use is
+ * a <em>fixed value</em>. If a replacement keeps the fixed values, then both versions yield the same values and errors for every
+ * matched row that has no operand between an old and a new threshold, so the retraction and the insertion of that pair cancel.
+ */
+final class JoinThresholds {
+    /** An {@link OperandIndex} stores each row once per operand. Further thresholds count as fixed values. */
+    private static final int MAX_OPERAND_COUNT = 4;
+
+    /** For each subtraction, the magnitude of its arguments up to which it cannot fail. */
+    private static final Map<String, Long> SAFE_MAGNITUDES = Map.of(
+            "-(timestamp,timestamp)", 1L << 61,
+            "-(timestamptz,timestamptz)", 1L << 61,
+            "-(int8,int8)", 1L << 61,
+            "-(int4,int4)", (1L << 30) - 1);
+
+    private final int changedWidth;
+    private final int matchedWidth;
+    private final int leftWidth;
+    private final BitSet changedColumns = new BitSet();
+    private final List<Evaluator> fixedValues = new ArrayList<>();
+    private final List<Comparison> comparisons = new ArrayList<>();
+
+    /** {@code failingRanges} has the operands for which the comparison may fail with one threshold and not with another. */
+    private record Comparison(Evaluator threshold, Evaluator operand, List<Range<Bytes>> failingRanges) {}
+
+    private JoinThresholds(Plan.Join join, List<Expression> expressions, boolean isLeftChanged) {
+        leftWidth = join.left().types().size();
+        int rightWidth = join.right().types().size();
+        changedWidth = isLeftChanged ? leftWidth : rightWidth;
+        matchedWidth = isLeftChanged ? rightWidth : leftWidth;
+        int firstColumn = isLeftChanged ? 0 : leftWidth;
+        changedColumns.set(firstColumn, firstColumn + changedWidth);
+        expressions.forEach(this::addExpression);
+    }
+
+    /**
+     * Returns null if an expression is volatile or calls {@code pg_sleep}.
+     *
+     * @param consumers all expressions that read the output of {@code join}
+     */
+    static @Nullable JoinThresholds create(Plan.Join join, List<Expression> consumers, boolean isLeftChanged) {
+        List<Expression> expressions = new ArrayList<>(consumers);
+        expressions.addAll(Expressions.splitConjuncts(join.residual()));
+        return expressions.stream().anyMatch(expression -> Expressions.isVolatile(expression) || Expressions.containsNode(expression, Sleep::isCall))
+                ? null
+                : new JoinThresholds(join, expressions, isLeftChanged);
+    }
+
+    private void addExpression(Expression expression) {
+        if (!ColumnSets.readsAny(expression, changedColumns)) {
+            return;
+        }
+        if (ColumnSets.readsOnly(expression, changedColumns)) {
+            fixedValues.add(compileForInput(expression));
+        } else if (!(expression instanceof Expression.Comparison comparison
+                && comparisons.size() < MAX_OPERAND_COUNT
+                && (tryAddThreshold(comparison.left(), comparison.right())
+                        || tryAddThreshold(comparison.right(), comparison.left())))) {
+            Expressions.getChildren(expression).forEach(this::addExpression);
+        }
+    }
+
+    private boolean tryAddThreshold(Expression threshold, Expression operand) {
+        if (!ColumnSets.readsOnly(threshold, changedColumns)) {
+            return false;
+        }
+        if (ColumnSets.readsAny(operand, changedColumns)) {
+            return Expressions.stripRelabeling(operand) instanceof Expression.Call call && tryAddDifference(call, threshold);
+        }
+        comparisons.add(new Comparison(compileForInput(threshold), compileForInput(operand), List.of()));
+        return true;
+    }
+
+    /** Solves the comparison of {@code bound} with {@code changed - operand} or {@code operand - changed} for the operand. */
+    private boolean tryAddDifference(Expression.Call call, Expression bound) {
+        Long magnitude = SAFE_MAGNITUDES.get(call.function());
+        if (magnitude == null) {
+            return false;
+        }
+        int changedIndex = ColumnSets.readsAny(call.arguments().getFirst(), changedColumns) ? 0 : 1;
+        Expression changed = call.arguments().get(changedIndex);
+        Expression operand = call.arguments().get(1 - changedIndex);
+        if (!ColumnSets.readsOnly(changed, changedColumns) || ColumnSets.readsAny(operand, changedColumns)) {
+            return false;
+        }
+        Evaluator changedEvaluator = compileForInput(changed);
+        Evaluator boundEvaluator = compileForInput(bound);
+        Evaluator threshold = (row, context) -> {
+            if (!(changedEvaluator.evaluate(row, context) instanceof Long value)) {
+                return null;
+            }
+            long offset = toOffset(boundEvaluator.evaluate(row, context));
+            if (Math.min(value, offset) < -magnitude || Math.max(value, offset) > magnitude) {
+                throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a threshold's magnitude exceeds " + magnitude);
+            }
+            return changedIndex == 0 ? value - offset : value + offset;
+        };
+        fixedValues.add(boundEvaluator);
+        comparisons.add(new Comparison(
+                threshold,
+                compileForInput(operand),
+                List.of(
+                        Range.closed(KeyCodec.encode(Long.MIN_VALUE), KeyCodec.encode(-magnitude)),
+                        Range.closed(KeyCodec.encode(magnitude), KeyCodec.encode(Long.MAX_VALUE)))));
+        return true;
+    }
+
+    /** Returns an integer as it is, and the microseconds by which an interval compares. Any offset is valid for NULL. */
+    private static long toOffset(@Nullable Object bound) {
+        return switch (bound) {
+            case null -> 0;
+            case Interval interval -> LongMath.saturatedAdd(
+                    LongMath.saturatedMultiply(interval.getSpanDays(), Interval.MICROS_PER_DAY), interval.getSpanMicros());
+            default -> (Long) bound;
+        };
+    }
+
+    /** Compiles {@code expression}, which reads the columns of one input in a joined row, for the rows of that input. */
+    private Evaluator compileForInput(Expression expression) {
+        return ExpressionCompiler.compile(
+                Expressions.remapColumns(expression, column -> column < leftWidth ? column : column - leftWidth));
+    }
+
+    int getOperandCount() {
+        return comparisons.size();
+    }
+
+    /** Returns the key of an operand of {@code matchedRow}, or null if it is NULL or fails, so that no threshold affects the comparison. */
+    @Nullable
+    Bytes encodeOperand(int operandIndex, Row matchedRow, StatementContext context) {
+        try {
+            Object value = ErrorRows.isError(matchedRow, matchedWidth)
+                    ? null
+                    : comparisons.get(operandIndex).operand().evaluate(matchedRow, context);
+            return value == null ? null : KeyCodec.encode(value);
+        } catch (SqlException e) {
+            e.throwIfAbort();
+            return null;
+        }
+    }
+
+    /**
+     * Returns for each operand the keys of the values that {@code changes}, which have one join key, can affect. Returns null if they
+     * can affect any matched row.
+     */
+    @Nullable
+    List<RangeSet<Bytes>> findAffectedRanges(List<Update> changes, StatementContext context) {
+        List<Evaluator> thresholds = Lists.transform(comparisons, Comparison::threshold);
+        Map<Row, List<Update>> thresholdsByFixedValues = new HashMap<>();
+        try {
+            for (Update change : changes) {
+                if (ErrorRows.isError(change.row(), changedWidth)) {
+                    return null;
+                }
+                thresholdsByFixedValues
+                        .computeIfAbsent(evaluateRow(fixedValues, change.row(), context), _ -> new ArrayList<>(2))
+                        .add(new Update(evaluateRow(thresholds, change.row(), context), change.diff()));
+            }
+        } catch (SqlException e) {
+            e.throwIfAbort();
+            return null;
+        }
+        List<RangeSet<Bytes>> ranges =
+                comparisons.stream().<RangeSet<Bytes>>map(_ -> TreeRangeSet.create()).toList();
+        return thresholdsByFixedValues.values().stream().allMatch(versions -> tryAddRanges(versions, ranges))
+                ? ranges
+                : null;
+    }
+
+    /** Returns false unless the diffs of {@code versions}, which are rows of thresholds, cancel, and no threshold changes to or from NULL. */
+    private boolean tryAddRanges(List<Update> versions, List<RangeSet<Bytes>> ranges) {
+        if (versions.stream().mapToLong(Update::diff).sum() != 0) {
+            return false;
+        }
+        for (int index = 0; index < ranges.size(); index++) {
+            NavigableSet<Bytes> keys = new TreeSet<>();
+            boolean hasNull = false;
+            for (Update version : versions) {
+                hasNull |= version.row().get(index) == null;
+                keys.add(KeyCodec.encode(version.row().get(index)));
+            }
+            if (keys.size() > 1) {
+                if (hasNull) {
+                    return false;
+                }
+                ranges.get(index).add(Range.closed(keys.first(), keys.last()));
+                ranges.get(index).addAll(comparisons.get(index).failingRanges());
+            }
+        }
+        return true;
+    }
+
+    private static Row evaluateRow(List<Evaluator> evaluators, Row row, StatementContext context) {
+        return Row.of(evaluators.stream().map(evaluator -> evaluator.evaluate(row, context)).toArray());
+    }
+}
