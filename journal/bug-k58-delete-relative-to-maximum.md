@@ -8,6 +8,17 @@ joins rows which the writers update.
 **Cause.** Each catch-up sees a new maximum, so the join retracts and emits all of its rows again. That takes longer than the 500 ms of a reservation
 (`ReservationPolicy`), and every attempt gets a mismatch.
 
-**Open.** No fix was attempted.
+**Fix.** `JoinThresholds` finds the comparisons through which a changed row affects the join's condition and consumers. A replaced row is joined
+only with the rows between its old and new thresholds, which `OperandIndex` keeps sorted in a spillable store. This covers either input of an inner
+join and the right input of the other kinds, in writes only.
 
-**Test.** `KnownProgressIssuesTest.deleteRelativeToMaximumCommitsBesideWriters`, expected to fail.
+**What remains.** A sweep that stores the changing value, passes it to a function of both rows other than a subtraction, or compares it only above
+a further join, still joins all matches again. Only a reservation of several seconds, in effect a table lock, would commit it. It now gets 40001
+after 12 consecutive catch-ups of over 500 ms.
+
+**Cost.** The first change of a join key reads and sorts its matches once. Nine sweeps of 300,000 rows beside 60 writers, with three nodes on four
+cores of a shared machine, took 2.4 to 13.5 s and one reservation each, which deferred 40 to 61 commits. A sampled writer's longest statement
+took 46 to 220 ms in eight runs, and 827 ms in one.
+
+**Test.** `JoinCatchUpCostTest`, `DataflowPropertyTest.joinsWithChangingThresholdsEqualRecomputation`, `ReservationPolicyTest` and
+`ContendedWriteProgressTest.deleteWithMovingCutoffCommitsBesideWriters`.

@@ -1,26 +1,27 @@
 package dev.tidemark.dataflow;
 
-import dev.tidemark.core.SqlType;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import dev.tidemark.sql.expression.ComparisonOperator;
-import dev.tidemark.dataflow.operator.DataflowPlan;
-import dev.tidemark.sql.expression.Expression;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.core.Row;
-import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.source.UpdateCursor;
 import static dev.tidemark.dataflow.TestPlans.INDEXED;
 import static dev.tidemark.dataflow.TestPlans.UNINDEXED;
 import static dev.tidemark.dataflow.TestPlans.addUpdates;
 import static dev.tidemark.dataflow.TestPlans.createColumn;
 import static dev.tidemark.dataflow.TestPlans.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.operator.DataflowPlan;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A write selects the rows of a large table below the cutoffs in a small one. Moving those costs only the rows that they pass. */
 class JoinCatchUpCostTest {
@@ -33,17 +34,23 @@ class JoinCatchUpCostTest {
         Plan cutoffs = createScan(UNINDEXED);
         List<Plan.JoinKey> keys = List.of(new Plan.JoinKey(2, 0, false));
         List<Plan> plans = new ArrayList<>();
-        for (Plan.JoinKind kind : List.of(Plan.JoinKind.INNER, Plan.JoinKind.LEFT, Plan.JoinKind.SEMI, Plan.JoinKind.ANTI)) {
+        for (Plan.JoinKind kind :
+                List.of(Plan.JoinKind.INNER, Plan.JoinKind.LEFT, Plan.JoinKind.SEMI, Plan.JoinKind.ANTI)) {
             plans.add(projectColumn(new Plan.Join(kind, rows, cutoffs, keys, createLessThan(3, 7)), 0));
         }
         plans.add(projectColumn(
-                new Plan.Filter(new Plan.Join(Plan.JoinKind.LEFT, rows, cutoffs, keys, null), createLessThan(3, 7)), 0));
-        plans.add(projectColumn(new Plan.Join(Plan.JoinKind.INNER, rows, cutoffs, keys, createDifferenceTest(7, 3, 100)), 0));
-        plans.add(projectColumn(new Plan.Join(Plan.JoinKind.INNER, rows, cutoffs, keys, createDifferenceTest(3, 7, 100)), 0));
-        for (List<Plan.JoinKey> swappedKeys : List.of(List.<Plan.JoinKey>of(), List.of(new Plan.JoinKey(0, 2, false)))) {
+                new Plan.Filter(new Plan.Join(Plan.JoinKind.LEFT, rows, cutoffs, keys, null), createLessThan(3, 7)),
+                0));
+        plans.add(projectColumn(
+                new Plan.Join(Plan.JoinKind.INNER, rows, cutoffs, keys, createDifferenceTest(7, 3, 100)), 0));
+        plans.add(projectColumn(
+                new Plan.Join(Plan.JoinKind.INNER, rows, cutoffs, keys, createDifferenceTest(3, 7, 100)), 0));
+        for (List<Plan.JoinKey> swappedKeys :
+                List.of(List.<Plan.JoinKey>of(), List.of(new Plan.JoinKey(0, 2, false)))) {
             // An index orders column 5 in the whole table, and column 7 within a group.
             for (int column : List.of(5, 7)) {
-                plans.add(projectColumn(new Plan.Join(Plan.JoinKind.INNER, cutoffs, rows, swappedKeys, createLessThan(column, 3)), 4));
+                plans.add(projectColumn(
+                        new Plan.Join(Plan.JoinKind.INNER, cutoffs, rows, swappedKeys, createLessThan(column, 3)), 4));
             }
         }
         return plans;
@@ -57,7 +64,8 @@ class JoinCatchUpCostTest {
             database.upsertRow(INDEXED, Row.of(id, id, id % GROUP_COUNT, id));
         }
         writeCutoffs(database, ROW_COUNT / 2);
-        try (Dataflow live = DataflowPlan.compileWrite(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE)) {
+        try (Dataflow live =
+                DataflowPlan.compileWrite(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE)) {
             Map<Row, Long> result = addUpdates(new HashMap<>(), live.hydrate(database.getTimestamp()));
             for (int step = 1; step <= 3; step++) {
                 writeCutoffs(database, ROW_COUNT / 2 + 5 * step);
@@ -81,13 +89,21 @@ class JoinCatchUpCostTest {
         FakeDatabase database = new FakeDatabase(TestPlans.CATALOG, 1);
         database.upsertRow(INDEXED, Row.of(0L, 0L, 0L, Long.MIN_VALUE + 10));
         writeCutoffs(database, 0);
-        Plan plan = new Plan.Join(Plan.JoinKind.SEMI, createScan(INDEXED), createScan(UNINDEXED), List.of(), createDifferenceTest(7, 3, 0));
-        try (Dataflow live = DataflowPlan.compileWrite(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE)) {
+        Plan plan = new Plan.Join(
+                Plan.JoinKind.SEMI,
+                createScan(INDEXED),
+                createScan(UNINDEXED),
+                List.of(),
+                createDifferenceTest(7, 3, 0));
+        try (Dataflow live =
+                DataflowPlan.compileWrite(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE)) {
             live.hydrate(database.getTimestamp()).drain(_ -> {});
             for (int cutoff : List.of(9, 10, 9)) {
                 writeCutoffs(database, cutoff);
                 live.advance(database.getTimestamp()).drain(_ -> {});
-                assertThat(live.getErrors().isEmpty()).as("no error at cutoff %d", cutoff).isEqualTo(cutoff < 10);
+                assertThat(live.getErrors().isEmpty())
+                        .as("no error at cutoff %d", cutoff)
+                        .isEqualTo(cutoff < 10);
             }
         }
     }

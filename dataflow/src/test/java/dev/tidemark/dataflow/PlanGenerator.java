@@ -188,13 +188,16 @@ public final class PlanGenerator {
                 kind,
                 isLeft ? thresholds : generateScan(),
                 isLeft ? generateScan() : thresholds,
-                generateList(random.nextInt(2), () -> new Plan.JoinKey(isLeft ? 0 : matchedKey, isLeft ? matchedKey : 0, false)),
+                generateList(
+                        random.nextInt(2),
+                        () -> new Plan.JoinKey(isLeft ? 0 : matchedKey, isLeft ? matchedKey : 0, false)),
                 random.nextBoolean() ? new Expression.And(terms) : new Expression.Or(terms));
         if (plan.types().size() == 4) {
             return plan;
         }
         plan = random.nextInt(3) == 0 ? new Plan.Filter(plan, comparisons.get()) : plan;
-        return new Plan.Project(plan, List.of(operands.get(), random.nextInt(4) == 0 ? generateExpression(8) : operands.get()));
+        return new Plan.Project(
+                plan, List.of(operands.get(), random.nextInt(4) == 0 ? generateExpression(8) : operands.get()));
     }
 
     private Plan generateValues() {

@@ -34,10 +34,12 @@ import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,7 @@ final class FoldEvaluator {
     private final ContentionTracker contention;
     private final PlanRegistry plans;
     private final QueueHeadCache heads;
+    private final ReducedReadCache reducedReads = new ReducedReadCache();
     private long stepCount;
 
     /**
@@ -246,33 +249,54 @@ final class FoldEvaluator {
             CommitRequest request, Catalog catalog, long timestamp, FoldBudgets budgets) {
         stepCount += DATAFLOW_STEPS;
         List<CarriedRead> reads = request.reads().carried().decode();
-        List<CarriedRead> headReads = replaceQueueHead(request, reads, catalog, timestamp, budgets);
+        List<CarriedRead> currentReads = new ArrayList<>(replaceQueueHead(request, reads, catalog, timestamp, budgets));
+        Map<ReadSpec, ReadSpec> cacheKeys = ReducedReadCache.findKeys(reads, catalog);
         Map<ReadSpec, List<Update>> changesByRead = new IdentityHashMap<>(reads.size());
+        Set<ReadSpec> replacedSpecs = new HashSet<>();
         long updateCount = 0;
         for (CarriedRead read : reads) {
             ReadSpec spec = read.spec();
-            TableDefinition table = catalog.getTable(spec.tableId());
-            List<Update> updates = WorkingSet.isHint(spec)
-                    ? List.of()
-                    : tail.selectUpdates(spec, table, request.readTimestamp(), budgets.scan());
-            if (updateCount == 0 && !updates.isEmpty()) {
-                recordConflict(table, updates);
+            if (WorkingSet.isHint(spec)) {
+                continue;
             }
-            updateCount += updates.size();
-            changesByRead.put(spec, updates);
+            TableDefinition table = catalog.getTable(spec.tableId());
+            ReadSpec key = cacheKeys.isEmpty() ? null : cacheKeys.get(spec);
+            List<CarriedRead> current =
+                    key == null ? null : advanceCachedRead(key, request, catalog, timestamp, budgets);
+            if (current == null) {
+                List<Update> updates = tail.selectUpdates(spec, table, request.readTimestamp(), budgets.scan());
+                if (updateCount == 0 && !updates.isEmpty()) {
+                    recordConflict(table, updates);
+                }
+                updateCount += updates.size();
+                if (key != null && updates.size() >= ReducedReadCache.MIN_UPDATE_COUNT) {
+                    current = reducedReads.advanceRead(
+                            key, read, request.readTimestamp(), updates, timestamp - 1, catalog, budgets.scan());
+                }
+                if (current == null) {
+                    budgets.chargeRows(updates.size());
+                    changesByRead.put(spec, updates);
+                }
+            }
+            if (key != null && current != null) {
+                currentReads.addAll(current);
+                replacedSpecs.add(key);
+                replacedSpecs.add(spec);
+            }
         }
-        if (!headReads.isEmpty()) {
-            // The changes of the replaced reads were not counted, and 0 would mean that the request is valid as it was.
+        if (!currentReads.isEmpty()) {
+            // The changes of the replaced reads were not all counted, and 0 would mean that the request is valid as it
+            // was.
             updateCount = Math.max(updateCount, 1);
+            reads.removeIf(read -> replacedSpecs.contains(read.spec()));
         }
         if (updateCount == 0) {
             return Result.ofUnchanged(request);
         }
-        budgets.chargeRows(updateCount);
         reads.forEach(read -> budgets.chargeRows(read.rows().size()));
         WorkingSet workingSet = WorkingSet.of(reads);
         changesByRead.forEach((spec, updates) -> workingSet.applyChanges(spec, Updates.accumulate(spec, updates)));
-        for (CarriedRead read : headReads) {
+        for (CarriedRead read : currentReads) {
             budgets.chargeRows(read.rows().size());
             workingSet.add(read.spec(), read.rows());
         }
@@ -295,6 +319,19 @@ final class FoldEvaluator {
                             .noneMatch(end -> end.commitPoint() && end.endIndex() == effects.size());
             return isIncomplete ? null : new Result(effects, transaction.getError(), List.of(), updateCount);
         }
+    }
+
+    /** Returns the current reads of {@code key}, or null unless the cache has a result that changed after the read of {@code request}. */
+    private @Nullable List<CarriedRead> advanceCachedRead(
+            ReadSpec key, CommitRequest request, Catalog catalog, long timestamp, FoldBudgets budgets) {
+        ReducedReadCache.Entry entry = reducedReads.findChangedEntry(key, request.readTimestamp(), catalog);
+        if (entry == null) {
+            return null;
+        }
+        List<Update> updates = tail.selectUpdates(
+                entry.result().spec(), catalog.getTable(key.tableId()), entry.timestamp(), budgets.scan());
+        return reducedReads.advanceRead(
+                key, entry.result(), entry.timestamp(), updates, timestamp - 1, catalog, budgets.scan());
     }
 
     /** Removes those of {@code reads} that the cache of queue heads replaces, and returns their current counterparts. */

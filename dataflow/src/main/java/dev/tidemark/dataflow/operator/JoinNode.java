@@ -1,11 +1,11 @@
 package dev.tidemark.dataflow.operator;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.physical.PhysicalPlan;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A compiled {@link PhysicalPlan.Join}.

@@ -1,12 +1,10 @@
 package dev.tidemark.dataflow.operator;
 
-import java.util.Collection;
-import com.google.common.collect.Maps;
-import java.util.Objects;
-import com.google.common.collect.RangeSet;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.RangeSet;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -15,13 +13,14 @@ import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +104,9 @@ final class JoinOperator implements Operator {
     }
 
     private UpdateCursor joinLeftChanges(PeekingIterator<Update> changes, long timestamp) {
-        if (rightOperands == null && changes.hasNext() && node.leftThresholds().get() instanceof JoinThresholds thresholds) {
+        if (rightOperands == null
+                && changes.hasNext()
+                && node.leftThresholds().get() instanceof JoinThresholds thresholds) {
             rightOperands = new OperandIndex(thresholds, matcher.getRightKeys(), execution);
         }
         OperandIndex operands = rightOperands;
@@ -139,14 +140,17 @@ final class JoinOperator implements Operator {
     private Map<Bytes, RowBucket> bufferLeftChanges(PeekingIterator<Update> changes, Execution memory) {
         Map<Bytes, RowBucket> changesByKey = new LinkedHashMap<>();
         long remainingBytes = execution.getLimits().sortRunBytes() / LEFT_BUFFER_DIVISOR;
-        while (remainingBytes > 0 && changes.hasNext() && !matcher.getLeftKeys().isError(changes.peek().row())) {
+        while (remainingBytes > 0
+                && changes.hasNext()
+                && !matcher.getLeftKeys().isError(changes.peek().row())) {
             Update update = changes.next();
             Bytes key = matcher.encodeLeftKey(update.row());
             if (key != null) {
                 RowBucket bucket = changesByKey.computeIfAbsent(key, _ -> new RowBucket());
                 int previousSize = bucket.getEntries().size();
                 bucket.add(update);
-                long byteCount = (bucket.getEntries().size() - previousSize) * (BUFFERED_CHANGE_BYTES + Execution.estimateBytes(update.row()));
+                long byteCount = (bucket.getEntries().size() - previousSize)
+                        * (BUFFERED_CHANGE_BYTES + Execution.estimateBytes(update.row()));
                 remainingBytes -= byteCount;
                 memory.reserveBytes(byteCount);
                 if (bucket.isEmpty()) {
@@ -159,22 +163,31 @@ final class JoinOperator implements Operator {
 
     /** Joins the left changes of each key with the right rows in its ranges. No request for right rows may be open. */
     private UpdateCursor joinLeftReplacements(
-            Map<Bytes, List<Update>> changesByKey, Map<Bytes, List<RangeSet<Bytes>>> rangesByKey, OperandIndex operands, long timestamp) {
+            Map<Bytes, List<Update>> changesByKey,
+            Map<Bytes, List<RangeSet<Bytes>>> rangesByKey,
+            OperandIndex operands,
+            long timestamp) {
         if (right.isCorrelated()) {
-            List<Row> rows = changesByKey.values().stream().flatMap(List::stream).map(Update::row).toList();
+            List<Row> rows = changesByKey.values().stream()
+                    .flatMap(List::stream)
+                    .map(Update::row)
+                    .toList();
             for (List<Row> batch : Lists.partition(rows, Cursors.BATCH_SIZE)) {
                 try (JoinRightState.Request request = right.requestMatches(batch, timestamp)) {
                     request.awaitRows();
                 }
             }
         }
-        Map<Bytes, Row> samples = Maps.transformValues(changesByKey, updates -> updates.getFirst().row());
+        Map<Bytes, Row> samples =
+                Maps.transformValues(changesByKey, updates -> updates.getFirst().row());
         UpdateCursor affectedRows = operands.openAffectedRows(rangesByKey, keys -> {
             Iterator<List<Bytes>> batches = Iterators.partition(keys.iterator(), Cursors.BATCH_SIZE);
-            return Cursors.flatten(() -> batches.hasNext() ? openRightRows(batches.next(), samples, timestamp) : null, () -> {});
+            return Cursors.flatten(
+                    () -> batches.hasNext() ? openRightRows(batches.next(), samples, timestamp) : null, () -> {});
         });
         return execution.mapUpdates(affectedRows, (match, output) -> {
-            for (Update change : Objects.requireNonNull(changesByKey.get(matcher.getRightKeys().encodeKey(match.row())))) {
+            for (Update change : Objects.requireNonNull(
+                    changesByKey.get(matcher.getRightKeys().encodeKey(match.row())))) {
                 matcher.joinPair(change, match, execution.getContext(), output);
             }
         });
@@ -182,7 +195,8 @@ final class JoinOperator implements Operator {
 
     /** Returns the right rows with {@code keys}, for each of which {@code samples} has a left row. */
     private UpdateCursor openRightRows(List<Bytes> keys, Map<Bytes, Row> samples, long timestamp) {
-        JoinRightState.Request request = right.requestMatches(keys.stream().map(samples::get).toList(), timestamp);
+        JoinRightState.Request request =
+                right.requestMatches(keys.stream().map(samples::get).toList(), timestamp);
         return Cursors.withCloseAction(
                 Cursors.defer(Cursors.EMPTY, () -> openKeptRows(request.awaitRows(), keys)), request::close);
     }
@@ -372,7 +386,8 @@ final class JoinOperator implements Operator {
             RowIndex current = request.awaitRows();
             slice.samples()
                     .keySet()
-                    .removeIf(key -> !matcher.mayAffectOutput(key, slice.changes().getBucket(key), current));
+                    .removeIf(
+                            key -> !matcher.mayAffectOutput(key, slice.changes().getBucket(key), current));
             UpdateCursor output = execution.mapUpdates(
                     hasUnknownKey ? openAllLeftRows() : openAffectedLeftRows(slice),
                     (update, rows) ->
@@ -413,14 +428,16 @@ final class JoinOperator implements Operator {
             }
             Map<Bytes, List<RangeSet<Bytes>>> rangesByKey = new LinkedHashMap<>();
             for (Bytes key : slice.samples().keySet()) {
-                List<RangeSet<Bytes>> ranges = operands.findAffectedRanges(key, slice.changes().getBucket(key));
+                List<RangeSet<Bytes>> ranges =
+                        operands.findAffectedRanges(key, slice.changes().getBucket(key));
                 if (ranges != null) {
                     rangesByKey.put(key, ranges);
                 }
             }
             return Cursors.concatenate(List.of(
                     openLeftRows(Maps.filterKeys(slice.samples(), key -> !rangesByKey.containsKey(key))),
-                    operands.openAffectedRows(rangesByKey, keys -> openLeftRows(Maps.filterKeys(slice.samples(), keys::contains)))));
+                    operands.openAffectedRows(
+                            rangesByKey, keys -> openLeftRows(Maps.filterKeys(slice.samples(), keys::contains)))));
         }
 
         private UpdateCursor openLeftRows(Map<Bytes, Row> samples) {

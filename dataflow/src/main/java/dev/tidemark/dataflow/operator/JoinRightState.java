@@ -1,6 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-import java.util.function.Consumer;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Provides the right rows that batches of left rows need.

@@ -1,33 +1,34 @@
 package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.core.Interval;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.math.LongMath;
-import dev.tidemark.core.SqlState;
-import dev.tidemark.sql.expression.Sleep;
-import java.util.ArrayList;
-import java.util.BitSet;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.core.Interval;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Sleep;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ExpressionCompiler;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import dev.tidemark.core.KeyCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.sql.plan.Plan;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import dev.tidemark.core.Row;
-import dev.tidemark.core.SqlException;
-import dev.tidemark.sql.expression.StatementContext;
-import com.google.common.collect.TreeRangeSet;
 import java.util.TreeSet;
-import dev.tidemark.core.Update;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Determines which rows of one join input, the <em>matched</em> one, are affected when rows of the <em>changed</em> input are
  * replaced. Any thread may use it.
@@ -76,7 +77,9 @@ final class JoinThresholds {
     static @Nullable JoinThresholds create(Plan.Join join, List<Expression> consumers, boolean isLeftChanged) {
         List<Expression> expressions = new ArrayList<>(consumers);
         expressions.addAll(Expressions.splitConjuncts(join.residual()));
-        return expressions.stream().anyMatch(expression -> Expressions.isVolatile(expression) || Expressions.containsNode(expression, Sleep::isCall))
+        return expressions.stream()
+                        .anyMatch(expression -> Expressions.isVolatile(expression)
+                                || Expressions.containsNode(expression, Sleep::isCall))
                 ? null
                 : new JoinThresholds(join, expressions, isLeftChanged);
     }
@@ -100,7 +103,8 @@ final class JoinThresholds {
             return false;
         }
         if (ColumnSets.readsAny(operand, changedColumns)) {
-            return Expressions.stripRelabeling(operand) instanceof Expression.Call call && tryAddDifference(call, threshold);
+            return Expressions.stripRelabeling(operand) instanceof Expression.Call call
+                    && tryAddDifference(call, threshold);
         }
         comparisons.add(new Comparison(compileForInput(threshold), compileForInput(operand), List.of()));
         return true;
@@ -126,7 +130,8 @@ final class JoinThresholds {
             }
             long offset = toOffset(boundEvaluator.evaluate(row, context));
             if (Math.min(value, offset) < -magnitude || Math.max(value, offset) > magnitude) {
-                throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a threshold's magnitude exceeds " + magnitude);
+                throw new SqlException(
+                        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a threshold's magnitude exceeds " + magnitude);
             }
             return changedIndex == 0 ? value - offset : value + offset;
         };
@@ -144,8 +149,10 @@ final class JoinThresholds {
     private static long toOffset(@Nullable Object bound) {
         return switch (bound) {
             case null -> 0;
-            case Interval interval -> LongMath.saturatedAdd(
-                    LongMath.saturatedMultiply(interval.getSpanDays(), Interval.MICROS_PER_DAY), interval.getSpanMicros());
+            case Interval interval ->
+                LongMath.saturatedAdd(
+                        LongMath.saturatedMultiply(interval.getSpanDays(), Interval.MICROS_PER_DAY),
+                        interval.getSpanMicros());
             default -> (Long) bound;
         };
     }
@@ -195,8 +202,9 @@ final class JoinThresholds {
             e.throwIfAbort();
             return null;
         }
-        List<RangeSet<Bytes>> ranges =
-                comparisons.stream().<RangeSet<Bytes>>map(_ -> TreeRangeSet.create()).toList();
+        List<RangeSet<Bytes>> ranges = comparisons.stream()
+                .<RangeSet<Bytes>>map(_ -> TreeRangeSet.create())
+                .toList();
         return thresholdsByFixedValues.values().stream().allMatch(versions -> tryAddRanges(versions, ranges))
                 ? ranges
                 : null;
@@ -226,6 +234,8 @@ final class JoinThresholds {
     }
 
     private static Row evaluateRow(List<Evaluator> evaluators, Row row, StatementContext context) {
-        return Row.of(evaluators.stream().map(evaluator -> evaluator.evaluate(row, context)).toArray());
+        return Row.of(evaluators.stream()
+                .map(evaluator -> evaluator.evaluate(row, context))
+                .toArray());
     }
 }

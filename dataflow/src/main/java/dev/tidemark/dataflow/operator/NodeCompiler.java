@@ -1,6 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.sql.plan.LinearPlan;
 import com.google.common.base.Suppliers;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
@@ -10,6 +9,7 @@ import dev.tidemark.sql.physical.PhysicalPlanner;
 import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.AggregateLayout;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +108,8 @@ final class NodeCompiler {
             case PhysicalPlan.Project project ->
                 input -> new ProjectNode(input, project.expressions(), project.inputWidth());
             case PhysicalPlan.FlatMap flatMap -> input -> new FlatMapNode(input, flatMap.plan(), flatMap.consumer());
-            case PhysicalPlan.Join join -> compileJoin(join, () -> LinearPlan.createColumns(join.plan().types()));
+            case PhysicalPlan.Join join ->
+                compileJoin(join, () -> LinearPlan.createColumns(join.plan().types()));
         };
     }
 
@@ -127,7 +128,8 @@ final class NodeCompiler {
 
     private UnaryOperator<Node> compileJoin(PhysicalPlan.Join join, Supplier<List<Expression>> consumers) {
         JoinMatcher matcher = new JoinMatcher(join.plan());
-        Supplier<JoinInput> leftLookup = Suppliers.memoize(() -> compileJoinSide(join.leftLookup().get(), null));
+        Supplier<JoinInput> leftLookup =
+                Suppliers.memoize(() -> compileJoinSide(join.leftLookup().get(), null));
         JoinInput right = compileJoinSide(join.right(), join.correlatedRight());
         // Whether a left row has any match depends on all right rows.
         Supplier<@Nullable JoinThresholds> leftThresholds = () ->
@@ -135,7 +137,14 @@ final class NodeCompiler {
         Supplier<@Nullable JoinThresholds> rightThresholds =
                 () -> isWrite ? JoinThresholds.create(join.plan(), consumers.get(), false) : null;
         return left -> new JoinNode(
-                matcher, left, leftLookup, right, join.opensRightEarly(), join.rightConstant(), leftThresholds, rightThresholds);
+                matcher,
+                left,
+                leftLookup,
+                right,
+                join.opensRightEarly(),
+                join.rightConstant(),
+                leftThresholds,
+                rightThresholds);
     }
 
     /** Compiles {@code plan} as a function of the node that stands for its {@link PhysicalPlan.OrderedScan}. */

@@ -1,26 +1,26 @@
 package dev.tidemark.dataflow.operator;
 
-import java.util.ArrayList;
-import dev.tidemark.core.Bytes;
-import dev.tidemark.dataflow.source.Cursors;
-import java.util.function.Function;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
-import dev.tidemark.core.KeyCodec;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.sort.MergeReader;
+import dev.tidemark.dataflow.sort.SpillStore;
+import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import dev.tidemark.dataflow.sort.MergeReader;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import java.util.Set;
-import dev.tidemark.dataflow.sort.SpillStore;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows of the matched input of {@link JoinThresholds}, ordered by join key and operand. It holds only the join keys whose
  * thresholds have changed, so the first change of a key reads all its rows, and later ones only the affected rows.
@@ -103,12 +103,16 @@ final class OperandIndex {
         MergeReader rows = store.findRows(
                 encodeStoreKey(key, operandIndex, range.lowerEndpoint()),
                 encodeStoreKey(key, operandIndex, range.upperEndpoint()));
-        return Iterators.filter(rows.iterateUpdates(), update -> IntStream.range(0, operandIndex)
-                .noneMatch(index -> thresholds.encodeOperand(index, update.row(), execution.getContext()) instanceof Bytes operand
-                        && earlierRanges.get(index).contains(operand)));
+        return Iterators.filter(
+                rows.iterateUpdates(),
+                update -> IntStream.range(0, operandIndex)
+                        .noneMatch(index -> thresholds.encodeOperand(index, update.row(), execution.getContext())
+                                        instanceof Bytes operand
+                                && earlierRanges.get(index).contains(operand)));
     }
 
     private static Bytes encodeStoreKey(Bytes key, int operandIndex, Bytes operand) {
-        return Bytes.wrap(com.google.common.primitives.Bytes.concat(key.getArray(), new byte[] {(byte) operandIndex}, operand.getArray()));
+        return Bytes.wrap(com.google.common.primitives.Bytes.concat(
+                key.getArray(), new byte[] {(byte) operandIndex}, operand.getArray()));
     }
 }

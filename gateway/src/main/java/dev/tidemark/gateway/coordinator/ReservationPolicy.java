@@ -20,8 +20,8 @@ final class ReservationPolicy {
     /** After this many attempts without a reservation, a slow catch-up is taken to be permanent. */
     private static final int MAX_SKIPPED_COUNT = 8;
 
-    /** A large transaction fails once this many reservations have timed out, with no catch-up since the first that would fit one. */
-    private static final int MAX_EXPIRED_COUNT = 2;
+    /** A large transaction fails after this many consecutive catch-ups that outlast the longest reservation, if one of them had one. */
+    private static final int MAX_SLOW_COUNT = 12;
 
     private final long ownerId;
 
@@ -30,7 +30,8 @@ final class ReservationPolicy {
 
     private int grantedCount;
     private int skippedCount;
-    private int expiredCount;
+    private int slowCount;
+    private boolean hasOutlastedReservation;
     private boolean isReserved;
 
     ReservationPolicy(long ownerId) {
@@ -40,11 +41,9 @@ final class ReservationPolicy {
     /** Returns the terms for an attempt whose catch-up took {@code catchUpNanos}, of a transaction that is small or not. */
     ReservationRequest createRequest(long catchUpNanos, boolean isSmall) {
         long catchUpMicros = TimeUnit.NANOSECONDS.toMicros(catchUpNanos);
-        if (isSmall || catchUpMicros <= ReservationRequest.MAX_TIMEOUT_MICROS) {
-            expiredCount = 0;
-        } else if (isReserved) {
-            expiredCount++;
-        }
+        boolean isSlow = !isSmall && catchUpMicros > ReservationRequest.MAX_TIMEOUT_MICROS;
+        slowCount = isSlow ? slowCount + 1 : 0;
+        hasOutlastedReservation = isSlow && (hasOutlastedReservation || isReserved);
         isReserved = false;
         long neededMicros = CATCH_UP_FACTOR * catchUpMicros;
         boolean isOverdue = skippedCount >= MAX_SKIPPED_COUNT;
@@ -69,8 +68,8 @@ final class ReservationPolicy {
         }
     }
 
-    /** Returns whether the round has had so many reservations that it must fail. */
+    /** Returns whether the round has had so many reservations or slow catch-ups that it must fail. */
     boolean isExhausted() {
-        return grantedCount > MAX_GRANTED_COUNT || expiredCount >= MAX_EXPIRED_COUNT;
+        return grantedCount > MAX_GRANTED_COUNT || (hasOutlastedReservation && slowCount >= MAX_SLOW_COUNT);
     }
 }

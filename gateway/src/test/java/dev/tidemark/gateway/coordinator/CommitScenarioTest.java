@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -331,6 +332,47 @@ class CommitScenarioTest {
             assertThat(report.error()).isNull();
             assertThat(report.statistics().caughtUpUpdateCount()).isPositive();
             assertThat(report.statistics().scannedRowCount()).isEqualTo(scannedRowCount);
+        });
+    }
+
+    /** The inserts between the snapshots and the commits are more than one evaluation could apply. */
+    @ParameterizedTest
+    @ValueSource(strings = {"max(id)", "count(*)", "max(id) + min(id) - 1"})
+    void writesThatReadAnAggregateAreFoldedAfterManyInserts(String aggregate) {
+        int batchSize = 500;
+        int initialRowCount = 20;
+        int rowCount = initialRowCount + 5 * batchSize;
+        List<SimulatedClient> sessions = IntStream.range(0, 4)
+                .mapToObj(index -> new SimulatedClient(
+                        "session" + index, platform, cluster, RequestLimits.DEFAULT, new SimulatedHistory()))
+                .toList();
+        SimulatedClient writer = sessions.getLast();
+        IntConsumer insertBatch =
+                lastId -> writer.executeWrite("INSERT INTO holds SELECT n, 0 FROM generate_series(%d, %d) AS n"
+                        .formatted(lastId - batchSize + 1, lastId));
+        runToCompletion(() -> {
+            sessions.forEach(SimulatedClient::connect);
+            writer.executeWrite("INSERT INTO holds SELECT n, 0 FROM generate_series(1, " + initialRowCount + ") AS n");
+            List<Transaction> transactions = sessions.subList(0, 3).stream()
+                    .map(session ->
+                            session.runInteractively("INSERT INTO audit SELECT 0, " + aggregate + " FROM holds"))
+                    .toList();
+            IntStream.iterate(initialRowCount + batchSize, lastId -> lastId < rowCount, lastId -> lastId + batchSize)
+                    .forEach(insertBatch);
+            for (int index = 0; index < transactions.size(); index++) {
+                int lastId = rowCount + index * batchSize;
+                insertBatch.accept(lastId);
+
+                CommitReport report = sessions.get(index).commitInteractively(transactions.get(index));
+
+                assertThat(report.error()).isNull();
+                assertThat(report.statistics().attemptCount()).isEqualTo(1);
+                assertThat(writer.executeWrite("DELETE FROM audit WHERE balance = " + lastId)
+                                .results()
+                                .getFirst()
+                                .rowCount())
+                        .isEqualTo(1);
+            }
         });
     }
 
