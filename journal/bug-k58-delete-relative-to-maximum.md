@@ -21,4 +21,5 @@ cores of a shared machine, took 2.4 to 13.5 s and one reservation each, which de
 took 46 to 220 ms in eight runs, and 827 ms in one.
 
 **Test.** `JoinCatchUpCostTest`, `DataflowPropertyTest.joinsWithChangingThresholdsEqualRecomputation`, `ReservationPolicyTest` and
-`ContendedWriteProgressTest.deleteWithMovingCutoffCommitsBesideWriters`.
+`ContendedWriteProgressTest.deleteWithMovingCutoffCommitsBesideWriters`. Its `deleteWithFunctionOfBothJoinedRowsCommitsBesideWriters` shows what
+remains, and is expected to fail.

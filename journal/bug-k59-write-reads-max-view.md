@@ -12,7 +12,12 @@ defers the other requests of the group, which then exceed their budgets too, and
 ordered prefix to the length of its hint, so the sequencer applies each change once for all requests.
 
 **Cost.** Up to 4 MB on the sequencer. Reducing those changes now counts toward the scan's budget instead of the smaller one for evaluation.
-In one run on a busy machine, the statement reached 767 commits/s without a reservation, and its counterpart with `count(*)` 575. In an earlier run without the fix,
-they reached 33 and 2,051.
+With three nodes on four cores of a shared machine, in three runs each, the statement went from 61 to 263 commits/s to 2,305 to 2,579,
+without a reservation. Its counterpart with `count(*)` ran at 1,156 to 1,788 before and 1,627 to 2,694 after, so an earlier single
+measurement of a fall from 2,051 to 575 did not repeat.
 
-**Test.** `CommitScenarioTest.writesThatReadAnAggregateAreFoldedAfterManyInserts` and `ContendedWriteProgressTest.writesThatReadMaximumViewKeepTheirThroughput`.
+**Failed attempt.** The first version cached no hint that held over 256 rows. But a hint may hold more rows than its limit, as it does with
+many partitions or a simulated worker. The bound now applies to the limit.
+
+**Test.** `CommitScenarioTest.writesThatReadAnAggregateAreFoldedAfterManyInserts`, and `ContendedWriteProgressTest.writesThatReadMaximumViewCommitInOneAttempt`,
+in which all 512 sessions got a mismatch before the fix.

@@ -250,7 +250,7 @@ final class FoldEvaluator {
         stepCount += DATAFLOW_STEPS;
         List<CarriedRead> reads = request.reads().carried().decode();
         List<CarriedRead> currentReads = new ArrayList<>(replaceQueueHead(request, reads, catalog, timestamp, budgets));
-        Map<ReadSpec, ReadSpec> cacheKeys = ReducedReadCache.findKeys(reads, catalog);
+        Map<ReadSpec, ReadSpec> cacheKeys = ReducedReadCache.findKeys(reads, catalog, budgets.scan());
         Map<ReadSpec, List<Update>> changesByRead = new IdentityHashMap<>(reads.size());
         Set<ReadSpec> replacedSpecs = new HashSet<>();
         long updateCount = 0;
@@ -285,8 +285,7 @@ final class FoldEvaluator {
             }
         }
         if (!currentReads.isEmpty()) {
-            // The changes of the replaced reads were not all counted, and 0 would mean that the request is valid as it
-            // was.
+            // The changes of the replaced reads were not all counted, and 0 would mean an unchanged request.
             updateCount = Math.max(updateCount, 1);
             reads.removeIf(read -> replacedSpecs.contains(read.spec()));
         }

@@ -51,16 +51,18 @@ final class ReducedReadCache {
             long rowBytes) {}
 
     /** Returns the cache key of each cacheable one of {@code reads}: its own spec, or for an ordered prefix that of its hint. */
-    static Map<ReadSpec, ReadSpec> findKeys(List<CarriedRead> reads, Catalog catalog) {
+    static Map<ReadSpec, ReadSpec> findKeys(List<CarriedRead> reads, Catalog catalog, WorkBudget scanBudget) {
         Map<ReadSpec, ReadSpec> keys = new HashMap<>();
         for (CarriedRead read : reads) {
             ReadSpec spec = read.spec();
-            if (read.rows().size() > MAX_ROW_COUNT) {
-                continue;
-            }
-            if (spec.reduction() instanceof ReadSpec.Accumulate) {
+            if (spec.reduction() instanceof ReadSpec.Accumulate && read.rows().size() <= MAX_ROW_COUNT) {
                 keys.put(spec, spec);
-            } else if (spec.reduction() instanceof ReadSpec.TopRows top && top.isHint() && top.projection() == null) {
+            } else if (spec.reduction() instanceof ReadSpec.TopRows top
+                    && top.isHint()
+                    && top.projection() == null
+                    && top.limit() <= MAX_ROW_COUNT) {
+                // A hint has more rows than its limit, because every partition contributes its first rows.
+                scanBudget.chargeSteps((long) STEPS_PER_ROW * read.rows().size());
                 OrderedPrefix prefix = OrderedPrefix.ofResult(spec, Lists.transform(read.rows(), Update::row));
                 keys.put(prefix.createRead(catalog.getTable(spec.tableId())), spec);
             }

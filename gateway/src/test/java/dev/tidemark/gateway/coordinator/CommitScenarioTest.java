@@ -340,7 +340,7 @@ class CommitScenarioTest {
     @ValueSource(strings = {"max(id)", "count(*)", "max(id) + min(id) - 1"})
     void writesThatReadAnAggregateAreFoldedAfterManyInserts(String aggregate) {
         int batchSize = 500;
-        int initialRowCount = 20;
+        int initialRowCount = batchSize;
         int rowCount = initialRowCount + 5 * batchSize;
         List<SimulatedClient> sessions = IntStream.range(0, 4)
                 .mapToObj(index -> new SimulatedClient(

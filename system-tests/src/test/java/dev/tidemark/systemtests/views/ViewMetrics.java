@@ -7,11 +7,11 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 
 /** Reads the counters of view maintenance. */
-final class ViewMetrics {
+public final class ViewMetrics {
     private ViewMetrics() {}
 
     /** Returns the sum of the counter {@code name} over the running nodes. */
-    static double sumCounter(TestCluster cluster, String name) {
+    public static double sumCounter(TestCluster cluster, String name) {
         return cluster.describeNodes().stream()
                 .filter(node -> node.pid() != null)
                 .flatMap(node -> readMetrics(node.httpPort()).lines())
