@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.operations;
 
+import java.util.concurrent.TimeUnit;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.executeUpdate;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
@@ -66,10 +67,10 @@ class OverloadTest {
         void run(Connection connection, int sessionIndex) throws SQLException, IOException;
     }
 
-    /** Only a query has a timeout. One that fires during a commit would leave the outcome of a write unknown. */
-    private record Load(String name, int sessionCount, boolean hasTimeout, Action action) {
+    /** {@code writtenRowCount} is the counter that {@code action} adds its rows to, if it has one. */
+    private record Load(String name, int sessionCount, AtomicLong writtenRowCount, Action action) {
         Load(String name, int sessionCount, Action action) {
-            this(name, sessionCount, false, action);
+            this(name, sessionCount, new AtomicLong(), action);
         }
     }
 
@@ -191,6 +192,7 @@ class OverloadTest {
                 new Load(
                         "update",
                         scale(300),
+                        updatedRowCount,
                         (connection, index) -> updatedRowCount.addAndGet(executeUpdate(
                                 connection,
                                 "UPDATE loads SET version = version + 1 WHERE id >= %d AND id < %d"
@@ -226,6 +228,7 @@ class OverloadTest {
                 new Load(
                         "wide insert",
                         1,
+                        insertedRowCount,
                         (connection, _) -> insertedRowCount.addAndGet(executeUpdate(
                                 connection,
                                 "INSERT INTO archives SELECT %s FROM generate_series(1, %d) n"
@@ -233,6 +236,7 @@ class OverloadTest {
                 new Load(
                         "wide copy",
                         scale(10),
+                        insertedRowCount,
                         (connection, _) -> insertedRowCount.addAndGet(connection
                                 .unwrap(PGConnection.class)
                                 .getCopyAPI()
@@ -256,7 +260,6 @@ class OverloadTest {
         return new Load(
                 name,
                 sessionCount,
-                true,
                 (connection, _) -> assertThat(connection
                                 .unwrap(PGConnection.class)
                                 .getCopyAPI()
@@ -308,20 +311,32 @@ class OverloadTest {
 
     private boolean runSession(Load load, Connection connection, int sessionIndex) throws SQLException, IOException {
         String outcome = "completed";
+        String requestId = load.name() + " " + sessionIndex;
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(STATEMENT_TIMEOUT_SECONDS);
         try (connection) {
             executeAll(
                     connection,
-                    "SET statement_timeout = '" + (load.hasTimeout() ? STATEMENT_TIMEOUT_SECONDS : 0) + "s'");
+                    "SET statement_timeout = '" + STATEMENT_TIMEOUT_SECONDS + "s'",
+                    "SET tidemark.request_id = '" + requestId + "'");
             load.action().run(connection, sessionIndex);
         } catch (SQLException e) {
             outcome = String.valueOf(e.getSQLState());
-            if (!REFUSALS.contains(outcome)) {
+            if (outcome.equals("40003") && System.nanoTime() - deadlineNanos >= 0) {
+                load.writtenRowCount().addAndGet(readCommittedRowCount(requestId));
+            } else if (!REFUSALS.contains(outcome)) {
                 throw e;
             }
         } finally {
             outcomeCounts.merge(load.name() + " " + outcome, 1, Integer::sum);
         }
         return true;
+    }
+
+    /** A timeout that fires during a commit leaves the outcome unknown, until a look-up makes it final. */
+    private long readCommittedRowCount(String requestId) throws SQLException {
+        try (Connection connection = cluster.connect(2)) {
+            return readLong(connection, "SELECT coalesce(row_count, 0) FROM tidemark.outcome('" + requestId + "')");
+        }
     }
 
     private long runPointWrites(int nodeId, AtomicBoolean running) throws SQLException, InterruptedException {
