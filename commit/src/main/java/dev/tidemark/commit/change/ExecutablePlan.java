@@ -36,14 +36,17 @@ public final class ExecutablePlan {
     private final boolean singleScanQuery;
     private final boolean readsFewRows;
     private final boolean pointAccess;
+    private final long heapBytes;
     private volatile @Nullable Bytes encoded;
     private volatile @Nullable PlanDigest digest;
 
     private ExecutablePlan(StatementPlan plan, Catalog catalog) {
         this.plan = plan;
+        Catalog readCatalog = PlanFootprint.restrictCatalog(catalog, plan.source());
+        heapBytes = PlanFootprint.estimateHeapBytes(plan.source());
         dataflow = plan instanceof StatementPlan.Write
-                ? DataflowPlan.compileWrite(plan.source(), catalog)
-                : DataflowPlan.compile(plan.source(), catalog);
+                ? DataflowPlan.compileWrite(plan.source(), readCatalog)
+                : DataflowPlan.compile(plan.source(), readCatalog);
         targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
         readsTables = Plans.readsTables(plan.source());
         settingNames = Plans.collectSettings(plan.source());
@@ -69,6 +72,11 @@ public final class ExecutablePlan {
 
     public StatementPlan getPlan() {
         return plan;
+    }
+
+    /** Returns an estimate of the heap that this plan retains. */
+    public long getHeapBytes() {
+        return heapBytes;
     }
 
     public DataflowPlan getDataflow() {

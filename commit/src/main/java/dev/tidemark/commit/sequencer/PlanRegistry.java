@@ -2,6 +2,7 @@ package dev.tidemark.commit.sequencer;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.InPlacePlan;
 import dev.tidemark.commit.change.PlanDigest;
@@ -18,9 +19,12 @@ final class PlanRegistry {
     private static final int MAX_PLAN_BYTES = 4 << 20;
     private static final int PLAN_BYTES_PER_STEP = 2;
 
+    /** Compiled plans may take this many times {@link #MAX_PLAN_BYTES} of the heap. */
+    private static final int COMPILED_BYTES_PER_WEIGHT = 4;
+
     private final Cache<PlanDigest, Entry> entries = Caffeine.newBuilder()
             .maximumWeight(MAX_PLAN_BYTES)
-            .weigher((PlanDigest _, Entry entry) -> entry.encoded.getLength())
+            .weigher((PlanDigest _, Entry entry) -> entry.getWeight())
             .executor(Runnable::run)
             .build();
 
@@ -37,12 +41,22 @@ final class PlanRegistry {
 
     /** Returns a plan of {@code request}. Throws {@link TooLargeException} if it is unknown: the next attempt carries it. */
     ExecutablePlan getPlan(PlanDigest digest, CommitRequest request, Catalog catalog) {
-        return getEntry(digest, request).getPlan(catalog);
+        return getCompiledEntry(digest, request, catalog).getPlan(catalog);
     }
 
     /** The same for a plan whose strategy is {@code InPlace}. */
     InPlacePlan getInPlacePlan(PlanDigest digest, CommitRequest request, Catalog catalog) {
-        return getEntry(digest, request).getInPlacePlan(catalog);
+        return getCompiledEntry(digest, request, catalog).getInPlacePlan(catalog);
+    }
+
+    private Entry getCompiledEntry(PlanDigest digest, CommitRequest request, Catalog catalog) {
+        Entry entry = getEntry(digest, request);
+        if (entry.plan == null) {
+            entry.getPlan(catalog);
+            // The cache weighs an entry only when it is written.
+            entries.asMap().replace(digest, entry, entry);
+        }
+        return entry;
     }
 
     private Entry getEntry(PlanDigest digest, CommitRequest request) {
@@ -66,6 +80,11 @@ final class PlanRegistry {
 
         Entry(Bytes encoded) {
             this.encoded = encoded;
+        }
+
+        int getWeight() {
+            long compiledBytes = plan == null ? 0 : plan.getHeapBytes();
+            return Ints.saturatedCast(Math.max(encoded.getLength(), compiledBytes / COMPILED_BYTES_PER_WEIGHT));
         }
 
         ExecutablePlan getPlan(Catalog catalog) {

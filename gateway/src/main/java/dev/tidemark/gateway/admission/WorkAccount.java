@@ -69,6 +69,10 @@ public final class WorkAccount implements AutoCloseable {
         };
     }
 
+    public boolean hasStreamingPermit() {
+        return !streamingPools.isEmpty();
+    }
+
     /** Returns whether another session waits for a permit of a kind that this one holds while its client reads. */
     public boolean blocksPermitWaiter() {
         return streamingPools.stream().anyMatch(CapacityPool::hasWaiters);

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.plan;
 
 import com.google.common.collect.ImmutableMap;
 import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.PlanFootprint;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.function.ExpressionCompiler;
@@ -75,6 +76,26 @@ public record CompiledStatement(
                     case SUBSCRIBE -> true;
                     case BLIND_WRITE, READ_DEPENDENT_WRITE, DDL, SESSION -> false;
                 };
+    }
+
+    /** Returns the size of the plans, in which views and {@code *} are expanded. */
+    long estimateHeapBytes() {
+        long byteCount = 0;
+        for (ExecutablePlan executable : executables) {
+            byteCount += executable.getHeapBytes();
+        }
+        for (Optional<ExecutablePlan> lock : lockExecutables) {
+            byteCount += lock.map(ExecutablePlan::getHeapBytes).orElse(0L);
+        }
+        if (getAction() instanceof Action.Subscribe subscribe) {
+            byteCount += PlanFootprint.estimateHeapBytes(subscribe.plan());
+        } else if (getAction() instanceof Action.Explain explain) {
+            byteCount += explain.lines().stream().mapToLong(String::length).sum();
+            for (StatementPlan plan : listPlans(explain.action())) {
+                byteCount += PlanFootprint.estimateHeapBytes(plan.source());
+            }
+        }
+        return byteCount;
     }
 
     public Action getAction() {

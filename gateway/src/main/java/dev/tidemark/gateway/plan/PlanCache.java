@@ -2,6 +2,7 @@ package dev.tidemark.gateway.plan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.sql.catalog.Catalog;
@@ -17,36 +18,55 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.cache.CaffeineCacheMetrics;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
+import java.util.function.ToLongBiFunction;
 
 /** Caches parse trees by text, and plans by text, parameter types and catalog version. Any thread may call it. */
 public final class PlanCache {
-    /** The size of a plan, and again of a parse tree, for each character of its text. */
+    /** The size of a parse tree, and the minimum size of a plan, for each character of its text. */
     private static final int BYTES_PER_CHARACTER = 50;
 
     private static final int MAX_CACHED_TEXT_LENGTH = 64 << 10;
     private static final int ENTRY_OVERHEAD_LENGTH = 64;
 
+    private static final int MIN_CHARGED_PLAN_BYTES = 16 << 10;
+
     private final Planner planner;
     private final Cache<String, List<ParsedStatement>> parseTrees;
     private final Cache<Key, CompiledStatement> plans;
+
+    /** Weak keys are compared by identity. */
+    private final Cache<CompiledStatement, Boolean> chargedPlans =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
     private record Key(String text, List<SqlType> parameterTypes, long catalogVersion) {}
 
     public PlanCache(Planner planner, long maxBytes, MeterRegistry meters) {
         this.planner = planner;
-        parseTrees = createCache(maxBytes / 2, String::length);
-        plans = createCache(maxBytes / 2, key -> key.text().length());
+        parseTrees = createCache(maxBytes / 2, (text, _) -> estimateTextBytes(text));
+        plans = createCache(
+                maxBytes / 2, (key, plan) -> Math.max(estimateTextBytes(key.text()), plan.estimateHeapBytes()));
         CaffeineCacheMetrics.monitor(meters, plans, "tidemark.gateway.plans");
     }
 
-    private static <K, V> Cache<K, V> createCache(long maxBytes, ToIntFunction<K> textLength) {
+    private static long estimateTextBytes(String text) {
+        return (long) BYTES_PER_CHARACTER * (text.length() + ENTRY_OVERHEAD_LENGTH);
+    }
+
+    private static <K, V> Cache<K, V> createCache(long maxBytes, ToLongBiFunction<K, V> entryBytes) {
         return Caffeine.newBuilder()
-                .maximumWeight(maxBytes / BYTES_PER_CHARACTER)
-                .<K, V>weigher((key, _) -> textLength.applyAsInt(key) + ENTRY_OVERHEAD_LENGTH)
+                .maximumWeight(maxBytes)
+                .<K, V>weigher((key, value) -> Ints.saturatedCast(entryBytes.applyAsLong(key, value)))
                 .executor(Runnable::run)
                 .recordStats()
                 .build();
+    }
+
+    /** Returns the size of a large {@code plan} to the first caller and 0 to later ones, because their prepared statements share it. */
+    public long takeUnchargedBytes(CompiledStatement plan) {
+        long byteCount = plan.estimateHeapBytes();
+        return byteCount >= MIN_CHARGED_PLAN_BYTES && chargedPlans.asMap().putIfAbsent(plan, true) == null
+                ? byteCount
+                : 0;
     }
 
     public Planner getPlanner() {
@@ -91,7 +111,10 @@ public final class PlanCache {
     private CompiledStatement compilePlan(Key key, ParsedStatement parsed, Catalog catalog) {
         CompiledStatement compiled =
                 CompiledStatement.compile(parsed, planner.plan(parsed, catalog, key.parameterTypes()), catalog);
-        if (key.text().length() <= MAX_CACHED_TEXT_LENGTH && isCacheable(parsed)) {
+        // The plan of a subscription retains its whole catalog.
+        if (key.text().length() <= MAX_CACHED_TEXT_LENGTH
+                && isCacheable(parsed)
+                && parsed.kind() != StatementKind.SUBSCRIBE) {
             plans.put(key, compiled);
         }
         return compiled;

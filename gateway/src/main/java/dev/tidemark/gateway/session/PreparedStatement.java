@@ -26,6 +26,7 @@ final class PreparedStatement {
     private final int[] declaredOids;
     private final @Nullable Row literalValues;
     private final long planBytes;
+    private final long expansionBytes;
     private @Nullable HashCode textHash;
     private boolean executed;
     private CompiledStatement compiled;
@@ -44,6 +45,7 @@ final class PreparedStatement {
         this.planCache = planCache;
         this.text = text;
         this.planBytes = planBytes;
+        this.expansionBytes = Math.max(0, planCache.takeUnchargedBytes(compiled) - planBytes);
         this.compiled = compiled;
         this.parameterTypes = literalValues == null ? compiled.planned().parameterTypes() : List.of();
         this.declaredOids = declaredOids;
@@ -71,6 +73,11 @@ final class PreparedStatement {
 
     long getRetainedBytes() {
         return OVERHEAD_BYTES + planBytes;
+    }
+
+    /** Returns the bytes that views and {@code *} add to the plan, beyond {@link #getRetainedBytes}. */
+    long getExpansionBytes() {
+        return expansionBytes;
     }
 
     /** Returns the bytes that one more queued execution keeps alive. Executions share the plan, so only the first counts it. */

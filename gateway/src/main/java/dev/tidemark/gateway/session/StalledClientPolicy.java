@@ -41,6 +41,18 @@ record StalledClientPolicy(WorkAccount work, SessionActivity activity) implement
         }
     }
 
+    @Override
+    public long checkIdleClient(long idleMillis) {
+        if (idleMillis >= STALL_TIMEOUT_MILLIS && work.blocksPermitWaiter()) {
+            activity.terminate(SqlError.of(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    "terminating connection because the client has left a cursor, portal or COPY idle for %d ms, and other statements wait for its resources"
+                            .formatted(idleMillis)));
+            activity.checkNotTerminated();
+        }
+        return work.hasStreamingPermit() ? POLL_INTERVAL_MILLIS : 0;
+    }
+
     private static boolean isSentWithin(CompletableFuture<Boolean> sent, long waitMillis, Cancellation cancellation) {
         CompletableFuture<Boolean> timer =
                 new CompletableFuture<Boolean>().completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS);

@@ -77,7 +77,10 @@ final class StatementStore {
     }
 
     private static long measureStatement(String name, @Nullable PreparedStatement statement) {
-        return statement == null ? 0 : name.length() + statement.getRetainedBytes();
+        if (statement == null) {
+            return 0;
+        }
+        return name.length() + statement.getRetainedBytes() + (name.isEmpty() ? 0 : statement.getExpansionBytes());
     }
 
     Portal getPortal(String name) {

@@ -59,6 +59,11 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
     public interface OutputWaiter {
         /** Blocks until {@code sent} completes, which it also does when the connection closes. */
         void awaitOutput(CompletableFuture<Boolean> sent, long unsentBytes, Cancellation cancellation);
+
+        /** May end a session that has waited {@code idleMillis} for input. Returns the milliseconds until the next call, or 0 for none. */
+        default long checkIdleClient(long idleMillis) {
+            return 0;
+        }
     }
 
     /** The input that waits for the session counts in {@code memory}, which the connection closes. */
@@ -133,6 +138,7 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
     /** Blocks for the next bytes. {@code interruptCheck} runs after each {@link #wakeUp} and throws to end the wait. */
     byte[] takeChunk(Runnable interruptCheck) {
         waitingThread = Thread.currentThread();
+        long startNanos = System.nanoTime();
         try {
             while (true) {
                 boolean wasClosed = closed;
@@ -144,7 +150,13 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
                     throw new ConnectionClosedException();
                 }
                 interruptCheck.run();
-                LockSupport.park(this);
+                long delayMillis =
+                        outputWaiter.checkIdleClient(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                if (delayMillis == 0) {
+                    LockSupport.park(this);
+                } else {
+                    LockSupport.parkNanos(this, TimeUnit.MILLISECONDS.toNanos(delayMillis));
+                }
             }
         } finally {
             waitingThread = null;

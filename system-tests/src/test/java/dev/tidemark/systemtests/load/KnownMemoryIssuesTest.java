@@ -10,11 +10,9 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,29 +20,6 @@ import org.junit.jupiter.api.Test;
 class KnownMemoryIssuesTest extends SingleNodeFixture {
     private static final String USED_MEMORY_METRIC = "tidemark_gateway_admission_used{resource=\"memory bytes\"} ";
     private static final int METRICS_TIMEOUT_MILLIS = 30_000;
-
-    @Test
-    void cachedPlansOfOldCatalogsStopNoNode() throws Exception {
-        String columns = IntStream.range(0, 1_000)
-                .mapToObj(index -> "a_column_with_a_long_name_%d varchar(20)".formatted(index))
-                .collect(Collectors.joining(", "));
-        for (int index = 0; index < 40; index++) {
-            executeAll(connection, "CREATE TABLE wide_%d (id int PRIMARY KEY, %s)".formatted(index, columns));
-        }
-        String join = "SELECT id FROM wide_0 JOIN wide_1 USING (id)";
-        allowFailure("K69", addTimeout(() -> {
-            for (int round = 0; round < 200; round++) {
-                assertNodeSurvived(executeForOutcome(
-                        connection, "CREATE TABLE unrelated (id int)", join, "DROP TABLE unrelated", join));
-            }
-        }));
-    }
-
-    @Test
-    void arrayToStringOfPaddedValuesStopsNoNode() throws Exception {
-        String sql = "SELECT array_to_string(array_agg(n::char(8000000)), '') IS NULL FROM generate_series(1, 300) n";
-        allowFailure("K72", addTimeout(() -> assertNodeSurvived(executeForOutcome(connection, sql))));
-    }
 
     @Test
     void disconnectsLeaveUsedMemoryNonNegative() throws Exception {
@@ -77,18 +52,6 @@ class KnownMemoryIssuesTest extends SingleNodeFixture {
         allowFailure(
                 "K79",
                 addTimeout(() -> assertThat(executeForOutcome(connection, sql)).isEqualTo(SUCCESS)));
-    }
-
-    /** A statement may succeed, or be refused for lack of resources (class 53) or past a limit (class 54). */
-    private void assertNodeSurvived(String outcome) throws IOException {
-        if (!outcome.equals(SUCCESS)) {
-            assertThat(Files.readAllLines(
-                            cluster.getLocalCluster().getNode(1).getLogFile(), StandardCharsets.ISO_8859_1))
-                    .filteredOn(line -> line.contains("OutOfMemoryError"))
-                    .as("the node's log after %s", outcome)
-                    .isEmpty();
-            assertThat(outcome).matches("(?s)5[34].*");
-        }
     }
 
     private static void disconnectWithMessagesInFlight(int sqlPort) {

@@ -1,7 +1,6 @@
 package dev.tidemark.systemtests.load;
 
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -49,23 +48,6 @@ class KnownProgressIssuesTest extends SingleNodeFixture {
     }
 
     /** There are more readers than permits for large results, so the later ones need those of idle sessions. */
-    @Test
-    void idleCursorsYieldToOtherQueries() throws Exception {
-        executeAll(
-                connection,
-                "CREATE TABLE items (id int PRIMARY KEY)",
-                "INSERT INTO items SELECT generate_series(1, 20000)");
-        List<Connection> readers = openConnections(48);
-        expectFailure("K75", addTimeout(() -> {
-            for (Connection reader : readers) {
-                assertThat(executeForOutcome(
-                                reader, "BEGIN", "DECLARE scan CURSOR FOR SELECT id FROM items", "FETCH 10 FROM scan"))
-                        .as("a query beside %d idle cursors", readers.indexOf(reader))
-                        .isEqualTo(SUCCESS);
-            }
-        }));
-    }
-
     private Duration measureDuration(String sql) throws SQLException {
         Stopwatch stopwatch = Stopwatch.createStarted();
         executeAll(connection, sql);

@@ -1,11 +1,14 @@
 package dev.tidemark.systemtests.load;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -61,6 +64,18 @@ abstract class SingleNodeFixture {
             return SUCCESS;
         } catch (SQLException error) {
             return error.getSQLState() + " " + error.getMessage();
+        }
+    }
+
+    /** A statement may succeed, or be refused for lack of resources (class 53) or past a limit (class 54). */
+    void assertNodeSurvived(String outcome) throws IOException {
+        if (!outcome.equals(SUCCESS)) {
+            assertThat(Files.readAllLines(
+                            cluster.getLocalCluster().getNode(1).getLogFile(), StandardCharsets.ISO_8859_1))
+                    .filteredOn(line -> line.contains("OutOfMemoryError"))
+                    .as("the node's log after %s", outcome)
+                    .isEmpty();
+            assertThat(outcome).matches("(?s)5[34].*");
         }
     }
 

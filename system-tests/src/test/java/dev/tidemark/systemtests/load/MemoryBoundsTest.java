@@ -1,0 +1,57 @@
+package dev.tidemark.systemtests.load;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Cached plans, large values and idle clients neither stop a node nor starve its other sessions. */
+class MemoryBoundsTest extends SingleNodeFixture {
+    @Test
+    void cachedPlansOfOldCatalogsStopNoNode() throws Exception {
+        String columns = IntStream.range(0, 1_000)
+                .mapToObj(index -> "a_column_with_a_long_name_%d varchar(20)".formatted(index))
+                .collect(Collectors.joining(", "));
+        for (int index = 0; index < 40; index++) {
+            executeAll(connection, "CREATE TABLE wide_%d (id int PRIMARY KEY, %s)".formatted(index, columns));
+        }
+        String join = "SELECT id FROM wide_0 JOIN wide_1 USING (id)";
+        addTimeout(() -> {
+                    for (int round = 0; round < 200; round++) {
+                        assertNodeSurvived(executeForOutcome(
+                                connection, "CREATE TABLE unrelated (id int)", join, "DROP TABLE unrelated", join));
+                    }
+                })
+                .run();
+    }
+
+    @Test
+    void arrayToStringOfPaddedValuesStopsNoNode() throws Exception {
+        String sql = "SELECT array_to_string(array_agg(n::char(8000000)), '') IS NULL FROM generate_series(1, 300) n";
+        addTimeout(() -> assertNodeSurvived(executeForOutcome(connection, sql))).run();
+    }
+
+    @Test
+    void idleCursorsYieldToOtherQueries() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE items (id int PRIMARY KEY)",
+                "INSERT INTO items SELECT generate_series(1, 20000)");
+        List<Connection> readers = openConnections(48);
+        addTimeout(() -> {
+                    for (Connection reader : readers) {
+                        assertThat(executeForOutcome(
+                                        reader,
+                                        "BEGIN",
+                                        "DECLARE scan CURSOR FOR SELECT id FROM items",
+                                        "FETCH 10 FROM scan"))
+                                .as("a query beside %d idle cursors", readers.indexOf(reader))
+                                .isEqualTo(SUCCESS);
+                    }
+                })
+                .run();
+    }
+}
