@@ -3,6 +3,7 @@ package dev.tidemark.systemtests.load;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Connection;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
