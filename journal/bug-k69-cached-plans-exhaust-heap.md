@@ -8,6 +8,7 @@ queries of a wide view.
 **Cause.** `PlanCache` weighs a plan by the length of its text, whatever views and `*` expand to. It keeps the plans of old catalog versions, and the
 plan of a join retains its whole catalog.
 
-**Open.** No fix was attempted.
+**Fix.** A plan is compiled against the part of the catalog that it reads (`PlanFootprint`). `PlanCache` and the sequencer's `PlanRegistry` weigh it
+by its expanded size. The plan of a SUBSCRIBE, which needs its catalog, is not cached.
 
-**Test.** `KnownMemoryIssuesTest.cachedPlansOfOldCatalogsStopNoNode`, expected to fail.
+**Test.** `MemoryBoundsTest.cachedPlansOfOldCatalogsStopNoNode`.

@@ -8,6 +8,6 @@ by a key of 78 MB.
 **Cause.** `ArrayFunctions` formats all elements before their total length is checked, and the array counts without its padding. A sort encodes and
 copies its key before it counts the bytes in the `MemoryPool`.
 
-**Open.** No fix was attempted.
+**Fix.** `array_to_string` counts its result element by element. The sorts are open.
 
-**Test.** `KnownMemoryIssuesTest.arrayToStringOfPaddedValuesStopsNoNode`, expected to fail.
+**Test.** `MemoryBoundsTest.arrayToStringOfPaddedValuesStopsNoNode`.

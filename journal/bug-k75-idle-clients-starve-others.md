@@ -8,6 +8,6 @@ query waited without end behind one client that did not read.
 **Cause.** `StalledClientPolicy` runs only while output is blocked, not while a session is idle in a transaction or, by inference, waits for COPY
 data. `MemoryPool` skips a waiter that does not fit beside the stalled bytes, and restarts its timeout at every grant to a later one.
 
-**Open.** No fix was attempted.
+**Fix.** `StalledClientPolicy` also runs while a session that holds a permit waits for input. The other two cases are open.
 
-**Test.** `KnownProgressIssuesTest.idleCursorsYieldToOtherQueries`, expected to fail.
+**Test.** `MemoryBoundsTest.idleCursorsYieldToOtherQueries`.

@@ -47,7 +47,6 @@ class KnownProgressIssuesTest extends SingleNodeFixture {
         });
     }
 
-    /** There are more readers than permits for large results, so the later ones need those of idle sessions. */
     private Duration measureDuration(String sql) throws SQLException {
         Stopwatch stopwatch = Stopwatch.createStarted();
         executeAll(connection, sql);

@@ -35,6 +35,7 @@ class MemoryBoundsTest extends SingleNodeFixture {
         addTimeout(() -> assertNodeSurvived(executeForOutcome(connection, sql))).run();
     }
 
+    /** There are more readers than permits for large results, so the later ones need those of idle sessions. */
     @Test
     void idleCursorsYieldToOtherQueries() throws Exception {
         executeAll(
