@@ -38,6 +38,14 @@ class BlockStateTest extends GatewayFixture {
     }
 
     @Test
+    void becomesWritableOnlyOutsideSavepoints() {
+        assertThat(client.runQuery("BEGIN READ ONLY; SAVEPOINT a; SET TRANSACTION READ WRITE"))
+                .endsWith("E(25001) Z(E)");
+        assertThat(client.runQuery("ROLLBACK TO a; RELEASE a; SET TRANSACTION READ WRITE"))
+                .endsWith("C(SET) Z(T)");
+    }
+
+    @Test
     void closesCursorsAndPortalsOfUndoneSavepoint() {
         client.runQuery("BEGIN; DECLARE earlier CURSOR FOR " + formatSelect(2) + "; SAVEPOINT a; SAVEPOINT b");
         client.runQuery("DECLARE later CURSOR WITH HOLD FOR " + formatSelect(2) + "; RELEASE b");

@@ -45,4 +45,21 @@ class StaleCatalogTest extends GatewayFixture {
         assertThat(client.addCopyData("1\tnot a number\n").addMessage('c').readUntilReady())
                 .isEqualTo("C(COPY 1) Z(I)");
     }
+
+    @Test
+    void describesAPortalWithTheLatestColumns() {
+        runUncachedDdl("ALTER TABLE t DROP COLUMN v");
+        client.addParse("", "SELECT * FROM t")
+                .addBind("", "")
+                .addMessage('D', 'P', "")
+                .addMessage('H')
+                .readUntil('T');
+        assertThat(client.addExecute("", 0).sync()).endsWith("C(SELECT 1) Z(I)");
+    }
+
+    @Test
+    void runsAnUndescribedPortalWithTheLatestColumns() {
+        runUncachedDdl("ALTER TABLE t DROP COLUMN v");
+        assertThat(client.runPipeline("SELECT * FROM t")).endsWith("C(SELECT 1) Z(I)");
+    }
 }

@@ -195,6 +195,17 @@ public final class LiveTransaction implements AutoCloseable {
                 .addAll(reads);
     }
 
+    /** Makes it a conflict to update or delete a committed row of {@code tableIds} that has been read so far. */
+    public void requireReadRowsUnchanged(Set<Integer> tableIds) {
+        if (tableIds.isEmpty()) {
+            return;
+        }
+        ReadSet reads = collectStatementReads();
+        reads.addAll(streamedQueries.collectReads());
+        reads.removeTables(tableId -> !tableIds.contains(tableId));
+        streamedQueries.addLockedReads(reads);
+    }
+
     /** Keeps the last statement, which has failed, only to validate its error. */
     public void discardFailedStatement() {
         LiveStatement failed = statements.get(succeededCount);

@@ -57,6 +57,14 @@ final class StreamedQueries {
         return queries.getLast();
     }
 
+    /** Adds a query without a plan that sees no statement, and that only a retraction among {@code reads} invalidates. */
+    void addLockedReads(ReadSet reads) {
+        StreamedQuery query = new StreamedQuery(0, null, StatementContext.EMPTY);
+        query.ignoreInsertions();
+        query.getReads().addAll(reads);
+        queries.addFirst(query);
+    }
+
     /** Counts the reads of {@code query}, and widens them if there is no room for more. */
     private void limitReads(StreamedQuery query) {
         long growthBytes = query.takeReadGrowthBytes();
@@ -106,7 +114,7 @@ final class StreamedQueries {
         if (queries.size() > 1
                 && queries.stream().noneMatch(StreamedQuery::hasDataflow)
                 && previousChanges.equals(listChanges(statements))
-                && !collectReads().hasChanges(host.getSource(), validatedTimestamp, timestamp)) {
+                && !collectReads().hasChanges(host.getSource(), validatedTimestamp, timestamp, false)) {
             return true;
         }
         Overlay previous = new Overlay();

@@ -25,6 +25,7 @@ public final class StreamedQuery {
     private @Nullable ReceivedResult received;
     private @Nullable LiveStatement statement;
     private boolean abandoned;
+    private boolean ignoresInsertions;
     private long countedReadBytes;
 
     /** The query sees the first {@code statementIndex} statements of its transaction. */
@@ -65,6 +66,10 @@ public final class StreamedQuery {
         return plan != null;
     }
 
+    void ignoreInsertions() {
+        ignoresInsertions = true;
+    }
+
     int getStatementIndex() {
         return statementIndex;
     }
@@ -90,7 +95,7 @@ public final class StreamedQuery {
 
     /** Returns whether the result at {@code timestamp} is still that at {@code previousTimestamp}. */
     boolean advanceTimestamp(DataSource source, long previousTimestamp, long timestamp, TransactionHost host) {
-        if (statement == null && !reads.hasChanges(source, previousTimestamp, timestamp)) {
+        if (statement == null && !reads.hasChanges(source, previousTimestamp, timestamp, ignoresInsertions)) {
             return true;
         }
         if (plan == null || (needsDigest() && received == null)) {

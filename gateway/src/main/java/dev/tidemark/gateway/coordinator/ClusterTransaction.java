@@ -117,6 +117,9 @@ final class ClusterTransaction implements Transaction {
         Workspace current = openWorkspace();
         ExecutablePlan plan = statement.planner().apply(current.getLive().getCatalog());
         checkNames(statement, current.getLive().getCatalog());
+        if (plan.readsTables()) {
+            state.getSentResults().addQuery();
+        }
         if (!plan.readsTables() || plan.readsFewRows()) {
             return runValidatedQuery(current, statement, plan, plan.readsTables());
         }
@@ -301,7 +304,7 @@ final class ClusterTransaction implements Transaction {
         for (LockingClauses.Read read : clauses.planReads(catalog)) {
             TableDefinition table = catalog.getTable(read.tableId());
             if (read.rows() == null) {
-                lockSet.addTable(table.id());
+                lockSet.addUntracedTable(table.id());
             } else {
                 executeQuery(read.rows(), cancellation).drain(update -> lockSet.addRow(table, update.row()));
             }
@@ -374,6 +377,7 @@ final class ClusterTransaction implements Transaction {
         }
         if (started != null && locks != null && !locks.isEmpty()) {
             started.setLocks(locks.toRowLocks(getReadTimestamp()));
+            started.getLive().requireReadRowsUnchanged(locks.getUntracedTableIds());
         }
         workspace = null;
         List<Step> allSteps = new ArrayList<>(bufferedSteps);

@@ -12,6 +12,7 @@ import java.util.Set;
 final class LockSet {
     private final Set<Long> rowIds = new HashSet<>();
     private final Set<Integer> tableIds = new HashSet<>();
+    private final Set<Integer> untracedTableIds = new HashSet<>();
 
     /** Adds {@code row}, unless it is the padding of an outer join. */
     void addRow(TableDefinition table, Row row) {
@@ -25,7 +26,17 @@ final class LockSet {
         }
     }
 
-    void addTable(int tableId) {
+    /** Adds a table whose locked rows no query returns, so that no result validates them. */
+    void addUntracedTable(int tableId) {
+        untracedTableIds.add(tableId);
+        addTable(tableId);
+    }
+
+    Set<Integer> getUntracedTableIds() {
+        return untracedTableIds;
+    }
+
+    private void addTable(int tableId) {
         if (tableIds.add(tableId)) {
             rowIds.removeIf(rowId -> RowLocks.getTableId(rowId) == tableId);
         }

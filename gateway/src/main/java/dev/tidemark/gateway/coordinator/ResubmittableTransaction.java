@@ -45,12 +45,7 @@ final class ResubmittableTransaction implements Transaction {
 
     @Override
     public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
-        UpdateCursor rows = delegate.executeQuery(statement, cancellation);
-        if (!sent.getWrites().isEmpty()
-                && statement.planner().apply(getCatalog()).readsTables()) {
-            sent.addQuery();
-        }
-        return rows;
+        return delegate.executeQuery(statement, cancellation);
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One execution of a query or write.
  *
  * @param planner returns the plan for a catalog, normally from the plan cache. It is called again if the catalog changes.
+ *     The result is described with the last plan, so no call may fall between the start of an evaluation and its result.
  * @param namedColumns returns the positions of the columns that the text names, by relation id, under the catalog last planned with
  * @param input the rows of COPY; it may block, and throws {@link SqlException} for bad input
  * @param hidesRowCount whether the client does not learn the row count, as for TRUNCATE

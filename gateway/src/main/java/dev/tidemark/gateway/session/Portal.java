@@ -149,6 +149,11 @@ final class Portal {
         return compiled;
     }
 
+    /** Replaces the plan of a portal that has not started by the last one of its statement. */
+    void adoptStatementPlan() {
+        compiled = checkFormats(statement.getLastPlan());
+    }
+
     private CompiledStatement checkFormats(CompiledStatement plan) {
         List<ResultColumn> columns = plan.planned().columns();
         if (columns != null) {
@@ -191,6 +196,10 @@ final class Portal {
 
     void setDescription(Description newDescription) {
         description = newDescription;
+    }
+
+    boolean awaitsDescription() {
+        return description != Description.NONE;
     }
 
     Description takeDescription() {

@@ -111,6 +111,7 @@ final class QueryProtocol {
         if (reader.isExecuteNext(describe.name())) {
             portal.setDescription(Portal.Description.ALWAYS);
         } else {
+            refreshUnpinnedColumns(portal);
             portal.pinColumns();
             writer.writeRowDescription(portal.getPlan().planned().columns(), portal.getResultFormats());
         }
@@ -125,8 +126,20 @@ final class QueryProtocol {
         return statement.pinColumns();
     }
 
+    /** Makes the columns of {@code portal}, which are about to be pinned, reflect all acknowledged DDL. */
+    private void refreshUnpinnedColumns(Portal portal) {
+        if (portal.getState() == Portal.State.NEW && portal.getStatement().hasUnpinnedColumns()) {
+            pinColumns(portal.getStatement());
+            portal.adoptStatementPlan();
+        }
+    }
+
     void handleExecute(FrontendMessage.Execute execute) {
-        executor.executePortal(store.getPortal(execute.portalName()), execute.maxRowCount(), Position.EXTENDED);
+        Portal portal = store.getPortal(execute.portalName());
+        if (!portal.awaitsDescription()) {
+            refreshUnpinnedColumns(portal);
+        }
+        executor.executePortal(portal, execute.maxRowCount(), Position.EXTENDED);
     }
 
     void handleClose(FrontendMessage.Close close) {

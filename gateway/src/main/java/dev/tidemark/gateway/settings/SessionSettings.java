@@ -69,9 +69,10 @@ public final class SessionSettings {
         String canonical = value == null ? defaults.assigned().get(key) : Setting.parseValue(key, value);
         SettingValues changed = current.withValue(key, canonical);
         if (key.equals(Setting.TRANSACTION_READ_ONLY.getKey())) {
-            if (current.readOnly() && !changed.readOnly() && position.hasReadInBlock()) {
+            if (current.readOnly() && !changed.readOnly() && position.isAccessModeFixed()) {
                 throw new SqlException(
-                        SqlState.ACTIVE_SQL_TRANSACTION, "transaction read-write mode must be set before any query");
+                        SqlState.ACTIVE_SQL_TRANSACTION,
+                        "transaction read-write mode must be set before any query and outside savepoints");
             }
             current = changed;
             return;

@@ -104,7 +104,9 @@ public final class TransactionMachine {
 
     public TransactionPosition getPosition() {
         return new TransactionPosition(
-                isInTransactionBlock(), hasReadInBlock, queue.hasWrites() || runner.getBufferedCount() > 0);
+                isInTransactionBlock(),
+                hasReadInBlock || !savepoints.isEmpty(),
+                queue.hasWrites() || runner.getBufferedCount() > 0);
     }
 
     /** Returns whether a transaction of the current pipeline has committed. */

@@ -134,7 +134,7 @@ final class ScriptedSession {
         }
     }
 
-    private Statement createStatement(String sql) {
+    Statement createStatement(String sql) {
         Catalog[] lastCatalog = {coordinator.getCatalog()};
         return new Statement(
                 catalog -> {

@@ -233,6 +233,34 @@ class TransactionScenarioTest {
         });
     }
 
+    /** A session describes the rows of a query with the last plan that its planner has returned. */
+    @Test
+    void queryAfterWriteIsNotPlannedAgainOnceItHasStarted() {
+        runScript(session -> {
+            Transaction transaction = session.beginTransaction();
+            session.answerPipeline(transaction, "INSERT INTO notes VALUES (2, '')");
+            Statement query = session.createStatement("SELECT * FROM rates WHERE id = 1");
+            List<Integer> plannedWidths = new ArrayList<>();
+            Statement observed = new Statement(
+                    query.planner().andThen(plan -> {
+                        plannedWidths.add(plan.getPlan().outputWidth());
+                        return plan;
+                    }),
+                    query.context(),
+                    null);
+            session.platform.setWaitListener(() -> {
+                session.platform.setWaitListener(() -> {});
+                session.executeElsewhere("ALTER TABLE rates ADD COLUMN priority bigint");
+            });
+
+            List<Row> rows = SimulatedClient.collectRows(transaction.executeQuery(observed, new Cancellation()));
+
+            assertThat(rows).containsExactly(Row.of(1L, 1L));
+            assertThat(plannedWidths).containsOnly(2);
+            assertThat(session.queryRows("SELECT * FROM rates")).containsExactly(Row.of(1L, 1L, null));
+        });
+    }
+
     @Test
     void smallWriteDoesNotCarryTheRowsOfConcurrentLoad() {
         runScript(session -> {

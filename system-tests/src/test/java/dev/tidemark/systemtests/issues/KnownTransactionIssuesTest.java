@@ -126,23 +126,6 @@ class KnownTransactionIssuesTest extends ThreeNodeFixture {
                 FROM trucks t"""));
     }
 
-    /** A leader change would give the expected error for another reason. */
-    @Test
-    void changeOfARowThatASubqueryHasLockedFailsTheCommit() throws Exception {
-        executeAll(other, formatLoad(1));
-        executeAll(
-                client,
-                "BEGIN",
-                "SELECT (SELECT id FROM trucks WHERE id = truck_id FOR UPDATE) FROM parcels",
-                "INSERT INTO parcels VALUES (2, 2)");
-        executeAll(other, INCREMENT);
-
-        allowFailure(
-                "K89",
-                () -> assertThatThrownBy(() -> executeAll(client, "COMMIT"), "COMMIT after a change of the locked row")
-                        .hasFieldOrPropertyWithValue("SQLState", "40001"));
-    }
-
     private static String formatLoad(int rowCount) {
         return "INSERT INTO parcels SELECT n, 1 FROM generate_series(1, " + rowCount + ") AS n";
     }

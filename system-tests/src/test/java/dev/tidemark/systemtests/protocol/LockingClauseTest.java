@@ -106,6 +106,50 @@ class LockingClauseTest extends ProtocolFixture {
         assertThat(client.runQuery("COMMIT")).isEqualTo(COMMITTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT id FROM t WHERE t.id = k.id FOR UPDATE) FROM keyless k",
+                "SELECT FROM keyless k WHERE EXISTS (SELECT FROM t WHERE t.id = k.id FOR UPDATE)",
+                "SELECT FROM keyless k, LATERAL (SELECT id FROM t WHERE t.id = k.id LIMIT 1 FOR UPDATE) s",
+                "INSERT INTO claims SELECT (SELECT id FROM t WHERE t.id = k.id FOR UPDATE) FROM keyless k; DELETE FROM claims",
+                "SELECT sum(id) FROM t WHERE id < 2 FOR UPDATE",
+                "SAVEPOINT s; SELECT DISTINCT id FROM t WHERE id < 2 FOR UPDATE; ROLLBACK TO s"
+            })
+    void changeOfRowThatClauseOfWholeTableReadAborts(String statement) {
+        String begin = "SET tidemark.pipeline_mode = atomic; BEGIN;" + statement;
+        assertThat(client.runQuery(begin)).doesNotContain("E(");
+        observer.runQuery(INCREMENT);
+        assertThat(client.runQuery("COMMIT")).isEqualTo(ABORTED);
+
+        client.runQuery(begin);
+        observer.runQuery("UPDATE t SET v = v + 1 WHERE id = 2;" + formatInsert(3));
+        assertThat(client.runQuery("COMMIT")).isEqualTo(COMMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT count(*) FROM t", "SELECT id, count(*) FROM t JOIN keyless USING (id) GROUP BY id"})
+    void changeOfRowBehindLockedViewAborts(String definition) {
+        assertThat(client.runQuery("CREATE MATERIALIZED VIEW counted AS " + definition))
+                .doesNotContain("E(");
+        try {
+            for (String query : new String[] {"SELECT * FROM counted", definition}) {
+                assertThat(client.runQuery("BEGIN;" + query + " FOR UPDATE")).doesNotContain("E(");
+                observer.runQuery(INCREMENT);
+                assertThat(client.runQuery("COMMIT")).as(query).isEqualTo(ABORTED);
+            }
+        } finally {
+            observer.runQuery("DROP MATERIALIZED VIEW counted");
+        }
+    }
+
+    @Test
+    void insertionIntoLockedTableAbortsNobody() {
+        client.runQuery("BEGIN; SELECT sum(v) FROM t FOR UPDATE");
+        observer.runQuery(formatInsert(3));
+        assertThat(client.runQuery("COMMIT")).isEqualTo(COMMITTED);
+    }
+
     @Test
     void locksAfterFlushInAtomicMode() {
         String query = "SELECT id FROM t WHERE id = 0 FOR UPDATE";
