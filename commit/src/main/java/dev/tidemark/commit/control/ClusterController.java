@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterController {
     public static final long TICK_MILLIS = 100;
 
-    /** How long a silent gateway process keeps its stages and its history. */
+    /** How long a silent gateway process keeps its stages, and at least how long it keeps its history. */
     static final long GATEWAY_TIMEOUT_MILLIS = 10_000;
 
     /** After a longer gap between ticks this process was paused, and the silence of other nodes proves nothing. */
@@ -271,11 +271,19 @@ public final class ClusterController {
     private void advanceRetention(long servedMillis, NodeHealth health, long nowMillis) {
         holdMillisByTimestamp.values().removeIf(renewedMillis -> nowMillis - renewedMillis >= GATEWAY_TIMEOUT_MILLIS);
         long oldestReadTimestamp = holdMillisByTimestamp.isEmpty() ? Long.MAX_VALUE : holdMillisByTimestamp.firstKey();
+        long holdTimeoutMillis =
+                Math.max(GATEWAY_TIMEOUT_MILLIS, options.workerDownTimeout().toMillis());
         for (NodeReport report : health.reports().values()) {
             GatewayStatus gateway = report.heartbeat().gateway();
-            if (gateway != null && report.ageMillis() < GATEWAY_TIMEOUT_MILLIS) {
+            if (gateway != null && report.ageMillis() < holdTimeoutMillis) {
                 oldestReadTimestamp = Math.min(oldestReadTimestamp, gateway.oldestReadTimestamp());
             }
+        }
+        // A gateway that has not reported to this leader may hold any timestamp.
+        if (health.leadingMillis() < holdTimeoutMillis
+                && log.getState().topology().listNodes(Role.GATEWAY).stream()
+                        .anyMatch(node -> !health.reports().containsKey(node.id()))) {
+            oldestReadTimestamp = 0;
         }
         // A new leader does not know the holds until their owners have had time to renew them.
         RetentionAdvanced next = retention.computeNext(servedMillis, clock.getWallMicros(), oldestReadTimestamp);

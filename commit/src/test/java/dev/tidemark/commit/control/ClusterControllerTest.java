@@ -23,6 +23,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterControllerTest {
     private static final Duration SETTLE_TIME = ofSeconds(15);
@@ -121,6 +122,23 @@ class ClusterControllerTest {
         cluster.runFor(Retention.MAX_READ_HOLD);
         assertThat(cluster.getState().since()).isEqualTo(readTimestamp);
         cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.getState().since()).isGreaterThan(readTimestamp);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsHistoryForASilentGatewayUntilItIsDown(boolean changesLeader) {
+        SimulatedController cluster = startCluster(3, 3);
+        long readTimestamp = cluster.getState().lastTimestamp();
+        cluster.nodes.get(2).oldestReadTimestamp = readTimestamp;
+        cluster.runFor(ofSeconds(1));
+        cluster.nodes.get(2).running = false;
+        cluster.leading = !changesLeader;
+        cluster.runFor(ofSeconds(1));
+        cluster.leading = true;
+        cluster.runFor(SimulatedController.DOWN_TIMEOUT.minusSeconds(2));
+        assertThat(cluster.getState().since()).isLessThanOrEqualTo(readTimestamp);
+        cluster.runFor(ofSeconds(5));
         assertThat(cluster.getState().since()).isGreaterThan(readTimestamp);
     }
 

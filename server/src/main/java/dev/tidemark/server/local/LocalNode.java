@@ -43,7 +43,16 @@ public record LocalNode(Path clusterDirectory, int id) {
     /** The pid file stays locked until the process exits, but may have been deleted; the data directory has a lock too. */
     public Optional<ProcessHandle> findProcess() {
         return ProcessLock.findOwner(getPidFile())
-                .or(() -> ProcessLock.findOwner(getDataDirectory().resolve(ProcessLock.DIRECTORY_LOCK_NAME)));
+                .or(() -> ProcessLock.findOwner(readDataDirectory().resolve(ProcessLock.DIRECTORY_LOCK_NAME)));
+    }
+
+    /** Returns the configured directory, or the default if the configuration is invalid, which must not prevent a stop. */
+    private Path readDataDirectory() {
+        try {
+            return loadConfig().dataDirectory();
+        } catch (OperatorException invalid) {
+            return getDataDirectory();
+        }
     }
 
     /** Starts the processes of {@code nodes}, and returns when {@link #findProcess} finds them. */

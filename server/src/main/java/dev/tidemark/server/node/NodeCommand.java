@@ -6,8 +6,10 @@ import dev.tidemark.core.ThreadScheduling;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.support.OperatorException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -52,6 +54,14 @@ public final class NodeCommand implements Callable<Integer> {
             }
         }
         NodeConfig config = NodeConfig.parse(settings);
+        if (Files.isRegularFile(config.dataDirectory())) {
+            throw new OperatorException(
+                    "setting '%s' = '%s' is not a directory", NodeSetting.DATA_DIR.getKey(), config.dataDirectory());
+        }
+        if (config.pidFile() != null && Files.isDirectory(config.pidFile())) {
+            throw new OperatorException(
+                    "setting '%s' = '%s' is a directory", NodeSetting.PID_FILE.getKey(), config.pidFile());
+        }
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
         HugePages.startCollapsing();
         ThreadScheduling.markInteractive();

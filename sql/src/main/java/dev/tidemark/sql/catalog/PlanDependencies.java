@@ -2,7 +2,6 @@ package dev.tidemark.sql.catalog;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +30,18 @@ public final class PlanDependencies {
                 return;
             }
             TableDefinition table = original.getTable(id);
-            List<ColumnDefinition> current = catalog.getTable(id).columns();
-            positions.forEach(position -> checkColumn(table, table.columns().get(position), current.get(position)));
+            TableDefinition current = catalog.getTable(id);
+            positions.stream()
+                    .filter(position -> position != RetiredNames.COLUMN_LIST_POSITION)
+                    .forEach(position -> checkColumn(
+                            table,
+                            table.columns().get(position),
+                            current.columns().get(position)));
+            if (positions.contains(RetiredNames.COLUMN_LIST_POSITION)
+                    && !RetiredNames.hasSameColumnNames(table, current)) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "the columns of table \"" + table.name() + "\" have changed");
+            }
         });
         checkedVersion = catalog.version();
     }

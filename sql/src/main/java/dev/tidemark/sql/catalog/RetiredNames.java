@@ -1,5 +1,6 @@
 package dev.tidemark.sql.catalog;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayList;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  * timestamp is planned with the current catalog, so it is refused if one of its names meant something else, or nothing, at that timestamp.
  */
 public final class RetiredNames {
+    /** Among the positions of named columns, stands for the table's list of columns, which a whole-row reference depends on. */
+    public static final int COLUMN_LIST_POSITION = -1;
+
+    /** No identifier is empty. */
+    private static final String COLUMN_LIST_NAME = "";
+
     private static final int NO_TABLE = 0;
 
     private RetiredNames() {}
@@ -66,7 +73,16 @@ public final class RetiredNames {
         if (earlier == null || earlier.kind() != TableKind.BASE) {
             return List.of(new Name(NO_TABLE, table.name()));
         }
-        return listRetiredNames(table, earlier);
+        List<Name> names = listRetiredNames(table, earlier);
+        if (!hasSameColumnNames(table, earlier)) {
+            names.add(new Name(table.id(), COLUMN_LIST_NAME));
+        }
+        return names;
+    }
+
+    static boolean hasSameColumnNames(TableDefinition first, TableDefinition second) {
+        return Lists.transform(first.columns(), ColumnDefinition::name)
+                .equals(Lists.transform(second.columns(), ColumnDefinition::name));
     }
 
     /** Returns the names in {@code table} that are others in {@code current}, which is another version of it. */
@@ -100,8 +116,11 @@ public final class RetiredNames {
                 names.add(new Name(NO_TABLE, view.name()));
             } else if (catalog.tables().get(id) instanceof TableDefinition table) {
                 names.add(new Name(NO_TABLE, table.name()));
-                positions.forEach(position ->
-                        names.add(new Name(id, table.columns().get(position).name())));
+                positions.forEach(position -> names.add(new Name(
+                        id,
+                        position == COLUMN_LIST_POSITION
+                                ? COLUMN_LIST_NAME
+                                : table.columns().get(position).name())));
             }
         });
         return names;
@@ -110,14 +129,13 @@ public final class RetiredNames {
     private static void checkName(Catalog catalog, Name name, long timestamp, SqlState errorState) {
         long retiredTimestamp = catalog.retiredNames().getOrDefault(name, Long.MIN_VALUE);
         if (timestamp < retiredTimestamp) {
+            String subject = name.name().equals(COLUMN_LIST_NAME)
+                    ? "a whole-row reference"
+                    : "the %s name \"%s\"".formatted(name.tableId() == NO_TABLE ? "relation" : "column", name.name());
             throw new SqlException(
                     errorState,
-                    "cannot read at timestamp %d: the %s name \"%s\" had another definition, or none, until timestamp %d"
-                            .formatted(
-                                    timestamp,
-                                    name.tableId() == NO_TABLE ? "relation" : "column",
-                                    name.name(),
-                                    retiredTimestamp));
+                    "cannot read at timestamp %d: %s had another definition, or none, until timestamp %d"
+                            .formatted(timestamp, subject, retiredTimestamp));
         }
     }
 }

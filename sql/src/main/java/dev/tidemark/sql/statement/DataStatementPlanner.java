@@ -8,6 +8,7 @@ import dev.tidemark.sql.binder.BoundWrite;
 import dev.tidemark.sql.binder.LockedRows;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.explain.PlanPrinter;
@@ -28,7 +29,9 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one statement that reads or writes rows. */
@@ -51,11 +54,20 @@ final class DataStatementPlanner {
 
     PlannedStatement planStatement(DataStatement statement) {
         Action action = planAction(statement);
+        Map<Integer, Set<Integer>> namedColumns = context.getNamedColumns();
+        if (action instanceof Action.Subscribe) {
+            // Its retractions must match rows that were sent under an earlier catalog.
+            for (int tableId : context.getSchemaTracker().getReferences().wholeRowTableIds()) {
+                if (namedColumns.get(tableId) instanceof Set<Integer> positions) {
+                    positions.add(RetiredNames.COLUMN_LIST_POSITION);
+                }
+            }
+        }
         return new PlannedStatement(
                 action,
                 context.getParameterTypes(),
                 columns,
-                context.getNamedColumns(),
+                namedColumns,
                 context.dependsOnCatalog(),
                 context.listLockedRows().stream().map(this::planLock).toList());
     }

@@ -24,6 +24,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterCommandsTest {
     @Test
@@ -101,8 +104,23 @@ class ClusterCommandsTest {
     }
 
     @Test
-    void stopsANodeWhosePidFileWasDeleted() throws Exception {
+    void dataDirectoryThatIsAFileIsAnInvalidSetting(@TempDir Path parent) throws Exception {
         try (TestCluster cluster = TestCluster.start(1)) {
+            CommandResult result = CommandResult.runTidemark(
+                    "node",
+                    "--config",
+                    cluster.getLocalCluster().getDirectory().resolve("conf/node-1.properties"),
+                    "--data-dir",
+                    Files.createFile(parent.resolve("file")));
+            assertThat(result.errorOutput()).contains("'data-dir'", "not a directory");
+            assertThat(result.exitStatus()).isOne();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"../node-1", "../other"})
+    void stopsANodeWhosePidFileWasDeleted(String dataDirectory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(1, "1:data-dir=" + dataDirectory)) {
             LocalNode node = cluster.getLocalCluster().getNode(1);
             ProcessHandle process = node.findProcess().orElseThrow();
             Files.delete(Objects.requireNonNull(node.loadConfig().pidFile()));

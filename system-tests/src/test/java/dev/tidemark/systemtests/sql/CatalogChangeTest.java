@@ -174,6 +174,34 @@ class CatalogChangeTest extends ThreeNodeFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ADD dock int DEFAULT 4", "RENAME status TO state", "DROP status"})
+    void subscriptionToWholeRowsDoesNotCrossAChangeOfColumns(String change) throws SQLException {
+        executeAll(
+                session,
+                "DROP TABLE IF EXISTS crates",
+                "CREATE TABLE crates (id int PRIMARY KEY, status text)",
+                "INSERT INTO crates VALUES (1)");
+        String subscription = "SUBSCRIBE (SELECT to_jsonb(c) FROM crates c)";
+        long earlierTimestamp = readLatestTimestamp(session);
+        try (Connection subscriber = cluster.connect(3);
+                Statement statement = subscriber.createStatement()) {
+            subscriber.setAutoCommit(false);
+            statement.setFetchSize(1);
+            ResultSet rows = statement.executeQuery(subscription);
+            assertThat(rows.next()).isTrue();
+            executeAll(migrator, "CREATE INDEX ON crates (status)", "INSERT INTO crates VALUES (2)");
+            assertThat(rows.next()).isTrue();
+            executeAll(migrator, "ALTER TABLE crates " + change, "INSERT INTO crates VALUES (3)");
+            assertThatThrownBy(rows::next)
+                    .hasFieldOrPropertyWithValue("SQLState", change.startsWith("DROP") ? "42703" : "40001");
+        }
+        long timestamp = readLatestTimestamp(session);
+        assertFails(subscription + " WITH (snapshot false) AS OF " + earlierTimestamp + " UP TO " + timestamp, "72000");
+        assertThat(listRows(session, subscription + " AS OF " + timestamp + " UP TO " + timestamp))
+                .hasSize(3);
+    }
+
     private void assertFails(String sql, String sqlState) {
         assertThatThrownBy(() -> listRows(session, sql))
                 .isInstanceOfSatisfying(
